@@ -1,0 +1,2 @@
+/** The kestrel command. */
+package io.kestrel.cli;

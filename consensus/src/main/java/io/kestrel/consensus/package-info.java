@@ -1,0 +1,2 @@
+/** Raft, the peer transport and the rejoin rules. */
+package io.kestrel.consensus;

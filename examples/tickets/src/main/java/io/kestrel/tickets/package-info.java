@@ -1,0 +1,2 @@
+/** Kestrel Tickets: three rules, a seat map and an audit. */
+package io.kestrel.tickets;

@@ -1,0 +1,2 @@
+/** The gRPC and HTTP front doors. */
+package io.kestrel.gateway;

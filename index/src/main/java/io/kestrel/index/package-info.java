@@ -1,0 +1,2 @@
+/** Postings and idempotency keys, derived from the log. */
+package io.kestrel.index;

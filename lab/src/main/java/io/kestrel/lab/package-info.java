@@ -1,0 +1,2 @@
+/** Benchmarks, fault runs and the history checker. */
+package io.kestrel.lab;

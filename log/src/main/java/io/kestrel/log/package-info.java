@@ -1,0 +1,2 @@
+/** Segment files, the hash chain, recovery and scrubbing. */
+package io.kestrel.log;

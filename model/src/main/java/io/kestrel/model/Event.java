@@ -1,0 +1,53 @@
+package io.kestrel.model;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Something that happened. Its type and tags are what queries see; they are compared byte for byte. */
+public record Event(
+        String type, List<String> tags, Data data, @Nullable UUID id, Map<String, String> metadata) {
+    /** Tags are a set, but they keep the order in which they were given. */
+    public Event {
+        Objects.requireNonNull(type, "type");
+        Objects.requireNonNull(data, "data");
+        tags = Names.distinct(tags);
+        metadata = Map.copyOf(metadata);
+    }
+
+    public static Event of(String type, String... tags) {
+        return new Event(type, List.of(tags), Data.EMPTY, null, Map.of());
+    }
+
+    public static Event of(String type, List<String> tags, Data data) {
+        return new Event(type, tags, data, null, Map.of());
+    }
+
+    public Event withData(Data newData) {
+        return new Event(type, tags, newData, id, metadata);
+    }
+
+    public Event withData(String text) {
+        return withData(Data.of(text));
+    }
+
+    public Event withId(UUID newId) {
+        return new Event(type, tags, data, newId, metadata);
+    }
+
+    public Event withMetadata(Map<String, String> newMetadata) {
+        return new Event(type, tags, data, id, newMetadata);
+    }
+
+    /** Equal but for the order of the tags. This decides whether a reused key is a resend or a mistake. */
+    public boolean sameAs(Event other) {
+        return type.equals(other.type)
+                && tags.size() == other.tags.size()
+                && tags.containsAll(other.tags)
+                && data.equals(other.data)
+                && Objects.equals(id, other.id)
+                && metadata.equals(other.metadata);
+    }
+}

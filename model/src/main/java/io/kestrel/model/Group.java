@@ -1,0 +1,25 @@
+package io.kestrel.model;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Appends decided in sequence from one read. The shared condition is checked once, before the first member. Members
+ * commit in order with nothing between them, and none commits after one has failed or proved a duplicate.
+ *
+ * <p>Inside the store a lone append travels as a group of one, so there is a single commit path.
+ */
+public record Group(Condition shared, List<Append> members) {
+    public Group {
+        members = List.copyOf(members);
+    }
+
+    public static Group of(Append append) {
+        return new Group(Condition.NONE, List.of(append));
+    }
+
+    /** The same answer for every member. */
+    public List<AppendResult> answerAll(AppendResult answer) {
+        return Collections.nCopies(members.size(), answer);
+    }
+}

@@ -1,0 +1,69 @@
+package io.kestrel.model;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Matches an event if any item does. With no items it matches everything. */
+public record Query(List<Item> items) {
+    public static final Query ALL = new Query(List.of());
+
+    /** Matches an event of any of these types, if some are listed, that carries all of these tags. */
+    public record Item(List<String> types, List<String> tags) {
+        public Item {
+            types = Names.distinct(types);
+            tags = Names.distinct(tags);
+        }
+
+        public boolean matches(String type, List<String> eventTags) {
+            return (types.isEmpty() || types.contains(type)) && eventTags.containsAll(tags);
+        }
+
+        public boolean matchesEverything() {
+            return types.isEmpty() && tags.isEmpty();
+        }
+    }
+
+    public Query {
+        items = List.copyOf(items);
+    }
+
+    public static Query of(Item... items) {
+        return new Query(List.of(items));
+    }
+
+    /** Events that carry all of these tags. */
+    public static Query tagged(String... tags) {
+        return of(new Item(List.of(), List.of(tags)));
+    }
+
+    /** Events of any of these types. */
+    public static Query ofTypes(String... types) {
+        return of(new Item(List.of(types), List.of()));
+    }
+
+    /** Events of this type that carry all of these tags. */
+    public static Query typeAndTags(String type, String... tags) {
+        return of(new Item(List.of(type), List.of(tags)));
+    }
+
+    public Query or(Query other) {
+        if (matchesEverything() || other.matchesEverything()) return ALL;
+        List<Item> both = new ArrayList<>(items);
+        both.addAll(other.items);
+        return new Query(both);
+    }
+
+    public boolean matches(Event event) {
+        for (Item item : items) {
+            if (item.matches(event.type(), event.tags())) return true;
+        }
+        return items.isEmpty();
+    }
+
+    public boolean matchesEverything() {
+        for (Item item : items) {
+            if (item.matchesEverything()) return true;
+        }
+        return items.isEmpty();
+    }
+}

@@ -1,0 +1,18 @@
+package io.kestrel.model;
+
+import java.util.List;
+
+/** Several selections, all answered as of one head. */
+public record Read(List<Selection> selections, Consistency consistency) {
+    public Read {
+        selections = List.copyOf(selections);
+    }
+
+    public static Read of(Selection... selections) {
+        return new Read(List.of(selections), Consistency.FRESH);
+    }
+
+    public Read with(Consistency newConsistency) {
+        return new Read(selections, newConsistency);
+    }
+}

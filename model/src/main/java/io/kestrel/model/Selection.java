@@ -1,0 +1,49 @@
+package io.kestrel.model;
+
+/**
+ * One question in a read: the events that match {@code query} between two positions, both exclusive, or their count.
+ *
+ * @param limit the most events to return; a count ignores it
+ */
+public record Selection(Query query, Position after, Position before, Mode mode, long limit) {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    public enum Mode {
+        FORWARDS,
+        BACKWARDS,
+        COUNT
+    }
+
+    public Selection {
+        if (limit < 0) throw InvalidRequestException.malformed("limit", "must be 0 or more, but is " + limit);
+    }
+
+    public static Selection events(Query query) {
+        return new Selection(query, Position.START, Position.END, Mode.FORWARDS, NO_LIMIT);
+    }
+
+    public static Selection count(Query query) {
+        return new Selection(query, Position.START, Position.END, Mode.COUNT, NO_LIMIT);
+    }
+
+    /** The newest matching event, if there is one. */
+    public static Selection latest(Query query) {
+        return events(query).backwards().limit(1);
+    }
+
+    public Selection after(Position position) {
+        return new Selection(query, position, before, mode, limit);
+    }
+
+    public Selection before(Position position) {
+        return new Selection(query, after, position, mode, limit);
+    }
+
+    public Selection backwards() {
+        return new Selection(query, after, before, Mode.BACKWARDS, limit);
+    }
+
+    public Selection limit(long most) {
+        return new Selection(query, after, before, mode, most);
+    }
+}

@@ -1,0 +1,2 @@
+/** Events, queries, conditions and answers. */
+package io.kestrel.model;

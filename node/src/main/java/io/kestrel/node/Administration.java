@@ -1,0 +1,22 @@
+package io.kestrel.node;
+
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can ask of a node. Futures fail with a message that says what to do. */
+public interface Administration {
+    /** Founds a new cluster of this node and its configured peers, all of which must be running on empty disks. */
+    CompletableFuture<UUID> found();
+
+    /** Completes once the new voter has caught up and counts. */
+    CompletableFuture<Void> addVoter(String id, String peerAddress);
+
+    CompletableFuture<Void> removeVoter(String id);
+
+    /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
+    CompletableFuture<Void> transferLeadership(@Nullable String id);
+
+    /** The operator's word that this node's disk holds everything it ever acknowledged. */
+    CompletableFuture<Void> vouch();
+}

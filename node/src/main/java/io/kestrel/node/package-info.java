@@ -1,0 +1,2 @@
+/** The commit path, reads, subscriptions and healing. */
+package io.kestrel.node;
