@@ -1,0 +1,95 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One voter's part in ordering the log. No method blocks unless it says so. Futures fail with {@link
+ * UnavailableException} when the same call may work later or elsewhere, and with {@link InvalidRequestException} when it
+ * never will. They complete on this module's threads, where callbacks must not block.
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public interface Consensus extends AutoCloseable {
+    /**
+     * Reads the identity, vote and checkpoint files. Nothing runs, and the listener hears nothing, until {@link #start}.
+     * The caller closes the log and the network, after this.
+     *
+     * @throws StartupException if the folder belongs to another node or cluster
+     */
+    static Consensus open(ConsensusOptions options, Object log, PeerNetwork network, Consumer<Throwable> onFatal) {
+        throw new UnsupportedOperationException("not built yet");
+    }
+
+    /** Entries through this index are committed, are on this disk, and are not given to the listener again. */
+    long bootIndex();
+
+    void start(Listener listener);
+
+    /**
+     * Offers a batch, unless this node no longer leads {@code term}. Proposals keep their order, but one can be dropped
+     * and the next accepted. Only {@link Listener#onApply} says that a batch committed.
+     *
+     * @param onDropped a hint that the batch may never commit. It still may.
+     */
+    void propose(long term, byte[] batch, Runnable onDropped);
+
+    /** On the leader: completes with its index once applied, when every earlier proposal has been applied or lost. */
+    CompletableFuture<Long> barrier(long term);
+
+    /**
+     * On the leader: proves that it still led at some moment after this call. Completes with an index that covers all
+     * that was committed before the call, once the listener has been given that index. Calls share rounds.
+     */
+    CompletableFuture<Long> confirmLeadership();
+
+    /** Whether this process has applied an entry committed since it started. Until then it must answer no client. */
+    boolean confirmed();
+
+    /** The highest index that has been applied and that this disk durably holds with the term it was applied with. */
+    long durableIndex();
+
+    NodeStatus.Role role();
+
+    long term();
+
+    @Nullable
+    Member leader();
+
+    List<Member> members();
+
+    /** Null until the cluster is founded and this node has heard so. */
+    @Nullable
+    UUID history();
+
+    /** What keeps this node from serving or the cluster from committing, and what an operator can do. */
+    @Nullable
+    String waitingFor();
+
+    /** Figures for operators, as JSON-like values. */
+    Map<String, Object> details();
+
+    /** Founds the cluster, or finishes a founding that was interrupted. Every voter must be running and empty. */
+    CompletableFuture<UUID> found();
+
+    /** Completes once the new voter has caught up and counts. Like the two below, it works on any voter. */
+    CompletableFuture<Void> addVoter(String id, String peerAddress);
+
+    CompletableFuture<Void> removeVoter(String id);
+
+    /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
+    CompletableFuture<Void> transferLeadership(@Nullable String id);
+
+    /** The operator's word that this node's disk holds everything it ever acknowledged. */
+    CompletableFuture<Void> vouch();
+
+    /** Hands leadership over, if this node has it, and stops. Blocks until the listener will hear nothing more. */
+    @Override
+    void close();
+}

@@ -1,0 +1,56 @@
+package io.kestrel.consensus;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+
+/**
+ * @param directory the node's data folder, in which this module keeps its identity, vote and checkpoint files
+ * @param voters peer addresses by node id. They found the cluster; afterwards the log says who votes, and these only tell
+ *     an empty node whom to ask. A node that is not among them waits to be added.
+ * @param rollbackTolerance how many disks may be rolled back at once; if empty, the largest minority
+ * @param electionTimeout how long a leader may be silent before it is replaced
+ * @param diskStallLimit how long a leader's write may take before it hands over
+ * @param checkpointInterval bounds how much is applied again after a restart
+ */
+public record ConsensusOptions(
+        Path directory,
+        Map<String, String> voters,
+        OptionalInt rollbackTolerance,
+        Duration electionTimeout,
+        Duration diskStallLimit,
+        Duration checkpointInterval) {
+    public ConsensusOptions {
+        voters = Collections.unmodifiableMap(new TreeMap<>(voters));
+    }
+
+    public static ConsensusOptions of(Path directory, Map<String, String> voters) {
+        return new ConsensusOptions(
+                directory,
+                voters,
+                OptionalInt.empty(),
+                Duration.ofMillis(500),
+                Duration.ofSeconds(2),
+                Duration.ofSeconds(1));
+    }
+
+    public ConsensusOptions withRollbackTolerance(int disks) {
+        return new ConsensusOptions(
+                directory, voters, OptionalInt.of(disks), electionTimeout, diskStallLimit, checkpointInterval);
+    }
+
+    public ConsensusOptions withElectionTimeout(Duration timeout) {
+        return new ConsensusOptions(directory, voters, rollbackTolerance, timeout, diskStallLimit, checkpointInterval);
+    }
+
+    public ConsensusOptions withDiskStallLimit(Duration limit) {
+        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, limit, checkpointInterval);
+    }
+
+    public ConsensusOptions withCheckpointInterval(Duration interval) {
+        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval);
+    }
+}
