@@ -21,6 +21,16 @@ public final class InvalidRequestException extends IllegalArgumentException {
         return new InvalidRequestException(new Invalid(Invalid.Kind.TOO_LARGE, field, message));
     }
 
+    /** The same fault as seen from the enclosing field, so that {@code type} becomes {@code event.type}. */
+    public InvalidRequestException within(String parent) {
+        String field = answer.field().isEmpty() ? parent : parent + "." + answer.field();
+        return new InvalidRequestException(new Invalid(answer.kind(), field, answer.message()));
+    }
+
+    public InvalidRequestException within(String list, int index) {
+        return within(list + "[" + index + "]");
+    }
+
     public Invalid answer() {
         return answer;
     }

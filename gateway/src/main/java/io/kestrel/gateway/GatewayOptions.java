@@ -1,0 +1,30 @@
+package io.kestrel.gateway;
+
+import java.net.InetSocketAddress;
+
+/**
+ * Where a node listens for clients, and how much it spends on them. Port 0 picks a free one.
+ *
+ * @param eventLoops threads that serve all connections, of both doors
+ * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused
+ */
+public record GatewayOptions(InetSocketAddress grpc, InetSocketAddress http, int eventLoops, long bytesInFlight) {
+    public GatewayOptions {
+        if (eventLoops < 1) throw new IllegalArgumentException("eventLoops must be 1 or more, but is " + eventLoops);
+    }
+
+    /** Sized to this machine and heap. */
+    public static GatewayOptions of(InetSocketAddress grpc, InetSocketAddress http) {
+        Runtime runtime = Runtime.getRuntime();
+        int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 8);
+        return new GatewayOptions(grpc, http, eventLoops, Math.min(runtime.maxMemory() / 8, 512L << 20));
+    }
+
+    public GatewayOptions withEventLoops(int count) {
+        return new GatewayOptions(grpc, http, count, bytesInFlight);
+    }
+
+    public GatewayOptions withBytesInFlight(long bytes) {
+        return new GatewayOptions(grpc, http, eventLoops, bytes);
+    }
+}

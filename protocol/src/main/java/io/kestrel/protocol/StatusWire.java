@@ -1,0 +1,106 @@
+package io.kestrel.protocol;
+
+import com.google.protobuf.ListValue;
+import com.google.protobuf.NullValue;
+import com.google.protobuf.Struct;
+import com.google.protobuf.Value;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Maps a node's status to its message and back. Whole numbers in its details come back as longs. */
+public final class StatusWire {
+    private StatusWire() {}
+
+    public static AdminWire.NodeStatus toWire(NodeStatus status) {
+        var wire = AdminWire.NodeStatus.newBuilder()
+                .setNode(status.node())
+                .setRole(AdminWire.NodeStatus.Role.valueOf(status.role().name()))
+                .setReady(status.ready())
+                .setLeader(Objects.requireNonNullElse(status.leader(), ""))
+                .setHead(status.head().value())
+                .setTerm(status.term())
+                .setHistory(ToWire.uuid(status.history()))
+                .setWaitingFor(Objects.requireNonNullElse(status.waitingFor(), ""))
+                .setDetails(struct(status.details()));
+        for (Member member : status.members()) {
+            wire.addMembersBuilder()
+                    .setId(member.id())
+                    .setPeerAddress(member.peerAddress())
+                    .setGrpcAddress(member.grpcAddress())
+                    .setHttpAddress(member.httpAddress())
+                    .setVoter(member.voter());
+        }
+        return wire.build();
+    }
+
+    public static NodeStatus fromWire(AdminWire.NodeStatus wire) {
+        return new NodeStatus(
+                wire.getNode(),
+                NodeStatus.Role.valueOf(wire.getRole().name()),
+                wire.getReady(),
+                wire.getLeader().isEmpty() ? null : wire.getLeader(),
+                Position.of(wire.getHead()),
+                wire.getTerm(),
+                FromWire.uuid("history", wire.getHistory()),
+                wire.getWaitingFor().isEmpty() ? null : wire.getWaitingFor(),
+                wire.getMembersList().stream()
+                        .map(m -> new Member(
+                                m.getId(), m.getPeerAddress(), m.getGrpcAddress(), m.getHttpAddress(), m.getVoter()))
+                        .toList(),
+                map(wire.getDetails()));
+    }
+
+    private static Struct struct(Map<?, ?> map) {
+        var struct = Struct.newBuilder();
+        map.forEach((name, value) -> struct.putFields(String.valueOf(name), value(value)));
+        return struct.build();
+    }
+
+    private static Value value(@Nullable Object plain) {
+        var value = Value.newBuilder();
+        if (plain == null) value.setNullValue(NullValue.NULL_VALUE);
+        else if (plain instanceof Boolean flag) value.setBoolValue(flag);
+        else if (plain instanceof Number number) value.setNumberValue(number.doubleValue());
+        else if (plain instanceof Map<?, ?> map) value.setStructValue(struct(map));
+        else if (plain instanceof Collection<?> list) {
+            value.setListValue(ListValue.newBuilder()
+                    .addAllValues(list.stream().map(StatusWire::value).toList()));
+        } else value.setStringValue(plain.toString());
+        return value.build();
+    }
+
+    private static Map<String, Object> map(Struct struct) {
+        Map<String, Object> map = new LinkedHashMap<>();
+        struct.getFieldsMap().forEach((name, value) -> {
+            Object plain = plain(value);
+            if (plain != null) map.put(name, plain);
+        });
+        return map;
+    }
+
+    private static @Nullable Object plain(Value value) {
+        return switch (value.getKindCase()) {
+            case BOOL_VALUE -> value.getBoolValue();
+            case NUMBER_VALUE -> number(value.getNumberValue());
+            case STRING_VALUE -> value.getStringValue();
+            case STRUCT_VALUE -> map(value.getStructValue());
+            case LIST_VALUE ->
+                value.getListValue().getValuesList().stream()
+                        .map(StatusWire::plain)
+                        .toList();
+            case NULL_VALUE, KIND_NOT_SET -> null;
+        };
+    }
+
+    private static Number number(double value) {
+        long whole = (long) value;
+        if ((double) whole == value) return whole;
+        return value;
+    }
+}
