@@ -1,0 +1,62 @@
+package io.kestrel.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+
+/** File operations that are easy to get subtly wrong. */
+public final class Disk {
+    /** The JDK copies through a direct buffer as large as the call, and keeps it for the life of the thread. */
+    private static final int MAX_CALL_BYTES = 256 << 10;
+
+    private Disk() {}
+
+    /** Makes the creation, renaming and removal of files in {@code directory} survive a power loss. */
+    public static void syncDirectory(Path directory) throws IOException {
+        try (var channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Creates the folder and any missing parents, so that they survive a power loss. */
+    public static void createDirectory(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent == null || Files.isDirectory(directory)) return;
+        createDirectory(parent);
+        Files.createDirectories(directory);
+        syncDirectory(parent);
+    }
+
+    /** The JDK has no exception for ENOSPC or EDQUOT, so their messages have to do. */
+    public static boolean isFull(IOException failure) {
+        String message = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
+        return message.contains("no space") || message.contains("quota");
+    }
+
+    static FileChannel openForWriting(Path file) throws IOException {
+        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    /** Fills {@code target} from {@code from} on, and returns how much of it is filled: less if the file ends. */
+    static int read(FileChannel file, long offset, byte[] target, int from) throws IOException {
+        int filled = from;
+        while (filled < target.length) {
+            var part = ByteBuffer.wrap(target, filled, Math.min(MAX_CALL_BYTES, target.length - filled));
+            int read = file.read(part, offset + filled - from);
+            if (read < 0) break;
+            filled += read;
+        }
+        return filled;
+    }
+
+    static void write(FileChannel file, long offset, byte[] bytes) throws IOException {
+        for (int done = 0; done < bytes.length; ) {
+            done += file.write(
+                    ByteBuffer.wrap(bytes, done, Math.min(MAX_CALL_BYTES, bytes.length - done)), offset + done);
+        }
+    }
+}
