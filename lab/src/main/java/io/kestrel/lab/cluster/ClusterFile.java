@@ -46,6 +46,7 @@ public record ClusterFile(String cluster, boolean founded, String voters, List<N
     void writeTo(Path dir) {
         Path draft = dir.resolve(NAME + ".tmp");
         try {
+            Files.createDirectories(dir);
             Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
             Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {

@@ -45,6 +45,15 @@ public final class JvmFlags {
         return List.copyOf(flags);
     }
 
+    /** For a process that drives load at nodes on the same machine, and records what comes back. */
+    public static List<String> forLoad() {
+        List<String> flags = new ArrayList<>(required());
+        flags.addAll(List.of(
+                "-XX:InitialRAMPercentage=4", "-XX:MaxRAMPercentage=25", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+        if (hasHugePages()) flags.add("-XX:+UseTransparentHugePages");
+        return List.copyOf(flags);
+    }
+
     /** For a node under light load that should start quickly and leave the cores to others, as in tests. */
     public static List<String> light() {
         List<String> flags = new ArrayList<>(required());

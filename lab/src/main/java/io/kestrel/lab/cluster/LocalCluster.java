@@ -3,6 +3,7 @@ package io.kestrel.lab.cluster;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -126,8 +127,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for every node but those killed or stopped on purpose. Fails at once if one ends by itself. */
     public void awaitReady() {
+        awaitReady(Waiting.PATIENCE);
+    }
+
+    public void awaitReady(Duration limit) {
         Waiting.untilTrue(
-                Waiting.PATIENCE,
+                limit,
                 () -> {
                     requireNoneEnded();
                     return nodes.stream().filter(LocalNode::isAlive).allMatch(LocalNode::isReady);

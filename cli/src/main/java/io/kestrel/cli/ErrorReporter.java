@@ -1,0 +1,42 @@
+package io.kestrel.cli;
+
+import io.kestrel.lab.cluster.ClusterException;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.StartupException;
+import io.kestrel.model.UnavailableException;
+import java.io.PrintWriter;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns a failure into a message and an exit code. Only our own bugs get a stack trace. */
+final class ErrorReporter implements CommandLine.IParameterExceptionHandler, CommandLine.IExecutionExceptionHandler {
+    @Override
+    public int handleParseException(ParameterException problem, String[] arguments) {
+        CommandLine command = problem.getCommandLine();
+        PrintWriter err = command.getErr();
+        err.println("kestrel: " + problem.getMessage());
+        UnmatchedArgumentException.printSuggestions(problem, err);
+        err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return ExitCode.INVALID;
+    }
+
+    @Override
+    public int handleExecutionException(Exception thrown, CommandLine command, CommandLine.ParseResult parsed) {
+        Throwable failure =
+                thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        PrintWriter err = command.getErr();
+        err.println("kestrel: " + String.valueOf(failure.getMessage()).strip());
+        return switch (failure) {
+            case CommandFailure known -> known.exitCode();
+            case InvalidRequestException _ -> ExitCode.INVALID;
+            case UnavailableException _ -> ExitCode.UNAVAILABLE;
+            case StartupException _, ClusterException _ -> ExitCode.FAILED;
+            default -> {
+                failure.printStackTrace(err);
+                yield ExitCode.FAILED;
+            }
+        };
+    }
+}

@@ -1,0 +1,82 @@
+package io.kestrel.cli;
+
+import io.kestrel.cli.cluster.DownCommand;
+import io.kestrel.cli.cluster.UpCommand;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code kestrel} command. */
+@Command(
+        name = "kestrel",
+        description = "A replicated event store with dynamic consistency boundaries.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = """
+
+        From a checkout of the sources:
+          test     Check formatting, static analysis and layering, and run every test.
+          dist     Put a copy that needs only Java into dist/.
+          jdk      Print the JDK that the launcher has chosen.
+
+        Examples:
+          kestrel demo
+          kestrel up --detach
+          kestrel append SeatSold --tag seat:A1 --unless tag=seat:A1
+          kestrel read --tag seat:A1
+          kestrel down
+
+        Exit codes:
+          0 done, 1 failed, 2 invalid, 3 conflict, 4 unavailable, 5 outcome unknown""")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(UpCommand.class, DownCommand.class);
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(run(utf8(System.out), utf8(System.err), arguments));
+    }
+
+    /** Runs one command and returns its exit code. */
+    public static int run(PrintWriter out, PrintWriter err, String... arguments) {
+        CommandLine kestrel = new CommandLine(new Main());
+        commandsNeededFor(arguments).forEach(kestrel::addSubcommand);
+        return execute(kestrel.setOut(out).setErr(err), arguments.length == 0 ? new String[] {"--help"} : arguments);
+    }
+
+    private static int execute(CommandLine kestrel, String[] arguments) {
+        var errors = new ErrorReporter();
+        return kestrel.registerConverter(Address.class, Address::parse)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                // An event's data may well begin with an @.
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler(errors)
+                .setExecutionExceptionHandler(errors)
+                .execute(arguments);
+    }
+
+    /** Describing a command to picocli takes reflection, so only the one that was named pays for it. */
+    private static List<Class<?>> commandsNeededFor(String[] arguments) {
+        for (Class<?> command : COMMANDS) {
+            if (arguments.length > 0
+                    && command.getAnnotation(Command.class).name().equals(arguments[0])) return List.of(command);
+        }
+        return COMMANDS;
+    }
+
+    /** Built on the stream itself, so that {@link PrintWriter#checkError} tells when the reader of a pipe has gone. */
+    private static PrintWriter utf8(PrintStream stream) {
+        return new PrintWriter(stream, true, StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,36 @@
+package io.kestrel.cli.cluster;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.Output;
+import io.kestrel.lab.cluster.ClusterFile;
+import io.kestrel.lab.cluster.RunningNodes;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "down",
+        description = {"Stop the cluster that 'up' started.", "Its data stays, and 'up' resumes it."})
+public final class DownCommand implements Runnable {
+    @Option(names = "--dir", paramLabel = "DIR", description = "The folder given to 'up'. Default: ./data.")
+    Path dir = Path.of(UpCommand.DEFAULT_DIR);
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public void run() {
+        ClusterFile cluster = ClusterFile.readFrom(dir)
+                .orElseThrow(() -> new CommandFailure(
+                        ExitCode.FAILED, "There is no cluster in " + dir + ". Name its folder with --dir."));
+        int stopped = new RunningNodes(cluster).stop();
+        output.result(
+                () -> stopped == 0
+                        ? "No node was running."
+                        : "Stopped " + stopped + (stopped == 1 ? " node." : " nodes."),
+                () -> JsonNodeFactory.instance.objectNode().put("stopped", stopped));
+    }
+}

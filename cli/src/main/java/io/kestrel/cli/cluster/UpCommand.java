@@ -1,0 +1,196 @@
+package io.kestrel.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.Output;
+import io.kestrel.cli.Progress;
+import io.kestrel.cli.Table;
+import io.kestrel.lab.cluster.ClusterFile;
+import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.LocalCluster;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.lab.cluster.RunningNodes;
+import io.kestrel.model.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        sortOptions = false,
+        description = {
+            "Start a cluster on this machine, one process a node.",
+            "It is founded in an empty folder, and otherwise resumed. DIR/cluster.json tells scripts each node's pid, addresses and command."
+        },
+        footer = """
+
+        Examples:
+          kestrel up                         runs until Ctrl-C
+          kestrel up --nodes 5 --detach      runs until 'kestrel down'""")
+public final class UpCommand implements Callable<Integer> {
+    public static final String DEFAULT_DIR = "data";
+    public static final int DEFAULT_BASE_PORT = 50_051;
+    private static final int DEFAULT_NODES = 3;
+    private static final int MOST_NODES = 9;
+    private static final Duration STARTUP_LIMIT = Duration.ofMinutes(5);
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The number of voters, usually 1, 3 or 5. Default: 3.")
+    @Nullable
+    Integer nodes;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "The number of read replicas. Default: 0.")
+    int replicas;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Holds the nodes' data and logs. Default: ./data.")
+    Path dir = Path.of(DEFAULT_DIR);
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description =
+                    "Each node takes three ports from here on: gRPC, HTTP and peers. Default: 50051. 0 picks free ones.")
+    @Nullable
+    Integer basePort;
+
+    @Option(
+            names = {"-d", "--detach"},
+            description = "Return when the cluster is ready, and leave it running.")
+    boolean detach;
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public Integer call() {
+        ClusterOptions options = options();
+        ClusterFile.readFrom(dir).ifPresentOrElse(this::requireResumable, this::requireEmpty);
+        LocalCluster cluster = LocalCluster.prepare(options);
+        boolean resuming = Files.exists(dir.resolve(ClusterFile.NAME));
+        output.note((resuming ? "Resuming" : "Founding") + " a cluster of "
+                + cluster.nodes().size() + " in " + cluster.dir() + " ...");
+        start(cluster, resuming);
+        output.result(() -> describe(cluster), () -> toJson(cluster));
+        return detach ? ExitCode.OK : runInForeground(cluster);
+    }
+
+    private ClusterOptions options() {
+        int count = Objects.requireNonNullElse(nodes, DEFAULT_NODES);
+        int port = Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT);
+        if (count < 1 || count > MOST_NODES)
+            throw CommandFailure.invalid("--nodes must be from 1 to " + MOST_NODES + ". Use 1, 3 or 5.");
+        if (replicas != 0) throw CommandFailure.invalid("This version has no read replicas. Leave out --replicas.");
+        int highestBase = 65_536 - 3 * count;
+        if (port < 0 || port > highestBase)
+            throw CommandFailure.invalid("--base-port must be from 0 to " + highestBase + ".");
+        return ClusterOptions.in(dir).nodes(count).basePort(port).detached(detach);
+    }
+
+    private void requireEmpty() {
+        if (!Files.exists(dir)) return;
+        try (Stream<Path> entries = Files.list(dir)) {
+            // Other files are harmless, but a node's folder means a cluster whose description has been lost.
+            if (entries.noneMatch(entry -> entry.getFileName().toString().matches("n[0-9]+"))) return;
+        } catch (IOException e) {
+            throw CommandFailure.invalid(dir + " is no folder that can be read. Choose another with --dir.");
+        }
+        throw new CommandFailure(
+                ExitCode.FAILED,
+                dir + " holds nodes' data but no " + ClusterFile.NAME
+                        + ". Nothing was changed. Restore that file, or choose another folder with --dir.");
+    }
+
+    private void requireResumable(ClusterFile earlier) {
+        if (!new RunningNodes(earlier).list().isEmpty()) {
+            throw new CommandFailure(
+                    ExitCode.FAILED,
+                    "The cluster in " + dir + " is running already. Stop it first with 'kestrel down --dir " + dir
+                            + "'.");
+        }
+        if (nodes != null && nodes != earlier.nodes().size()) {
+            throw CommandFailure.invalid(
+                    "The cluster in %s has %d nodes. Leave out --nodes to resume it, or choose another folder with --dir."
+                            .formatted(dir, earlier.nodes().size()));
+        }
+        int earlierPort = NodeSpec.port(earlier.nodes().getFirst().grpc());
+        if (basePort != null && basePort != 0 && basePort != earlierPort) {
+            throw CommandFailure.invalid(
+                    "The nodes in %s know each other by their ports, which begin at %d. Leave out --base-port to resume them."
+                            .formatted(dir, earlierPort));
+        }
+    }
+
+    private void start(LocalCluster cluster, boolean resuming) {
+        cluster.nodes().forEach(node -> PortCheck.requireFree(node.spec(), resuming));
+        try {
+            Progress.during(
+                    () -> {
+                        cluster.startAll();
+                        cluster.found();
+                        cluster.awaitReady(STARTUP_LIMIT);
+                    },
+                    output,
+                    () -> waitingFor(cluster));
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    private static String waitingFor(LocalCluster cluster) {
+        for (LocalNode node : cluster.nodes()) {
+            Optional<NodeStatus> status = node.status();
+            if (status.isEmpty()) return node + " is starting";
+            if (!status.get().ready())
+                return node + " is waiting: " + status.get().waitingFor();
+        }
+        return "almost there";
+    }
+
+    /** Lasts while any node runs, since a script may kill some and start them again. */
+    private int runInForeground(LocalCluster cluster) {
+        var running = new RunningNodes(ClusterFile.readFrom(dir).orElseThrow());
+        var stopOnSignal = new Thread(running::stop);
+        Runtime.getRuntime().addShutdownHook(stopOnSignal);
+        output.note("Press Ctrl-C to stop it.");
+        Set<LocalNode> alive = new LinkedHashSet<>(cluster.nodes());
+        while (!alive.isEmpty() || !running.list().isEmpty()) {
+            LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
+            for (LocalNode node : List.copyOf(alive)) {
+                if (!node.isAlive() && alive.remove(node)) output.note(node + " has ended; see " + node.logFile());
+            }
+        }
+        return ExitCode.OK;
+    }
+
+    private static String describe(LocalCluster cluster) {
+        var table = new Table("NODE", "GRPC", "HTTP", "PID", "LOG");
+        for (LocalNode node : cluster.nodes())
+            table.add(node.id(), node.spec().grpc(), node.spec().http(), node.pid(), node.logFile());
+        return table + "\nready";
+    }
+
+    private static JsonNode toJson(LocalCluster cluster) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("ready", true)
+                .put("clusterFile", cluster.dir().resolve(ClusterFile.NAME).toString())
+                .put("connect", String.join(",", cluster.grpcAddresses()));
+    }
+}

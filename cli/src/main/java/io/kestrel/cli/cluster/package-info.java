@@ -1,0 +1,2 @@
+/** Commands for a cluster on this machine. */
+package io.kestrel.cli.cluster;

@@ -1,0 +1,139 @@
+package io.kestrel.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.RandomAccessFile;
+import java.nio.MappedByteBuffer;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each module keeps to its room. */
+class LayeringTest {
+    private static final List<String> MODULES = List.of(
+            "model",
+            "protocol",
+            "sequencer",
+            "log",
+            "index",
+            "consensus",
+            "node",
+            "gateway",
+            "client",
+            "tickets",
+            "lab",
+            "cli");
+    private static final JavaClasses KESTREL = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.kestrel");
+
+    @Test
+    void eachModuleDependsOnlyOnThoseBeforeIt() {
+        for (int i = 0; i < MODULES.size() - 1; i++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(packages(MODULES.get(i)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(
+                            packages(MODULES.subList(i + 1, MODULES.size()).toArray(String[]::new)))
+                    .check(KESTREL);
+        }
+    }
+
+    @Test
+    void theModelNeedsNoLibrary() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages("model"))
+                .should()
+                .dependOnClassesThat()
+                .resideOutsideOfPackages("io.kestrel.model..", "java..", "org.jspecify..")
+                .check(KESTREL);
+    }
+
+    @Test
+    void applicationsNeedNothingOfTheServer() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages("client", "tickets"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(packages("sequencer", "log", "index", "consensus", "node", "gateway"))
+                .check(KESTREL);
+    }
+
+    @Test
+    void onlyTheIndexKnowsRocksDb() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages("index"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.rocksdb..")
+                .check(KESTREL);
+    }
+
+    @Test
+    void onlyConsensusKnowsJRaft() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages("consensus"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.alipay..")
+                .check(KESTREL);
+    }
+
+    @Test
+    void theSequencerHasNoIoThreadsOrClock() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages("sequencer"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "java.io..", "java.net..", "java.nio.file..", "java.nio.channels..", "java.util.concurrent..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, Clock.class, InstantSource.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .check(KESTREL);
+    }
+
+    @Test
+    void theLogReachesItsFilesOnlyThroughPathsSoThatFaultsCanBePutUnderneath() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages("log"))
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(
+                        File.class,
+                        FileInputStream.class,
+                        FileOutputStream.class,
+                        RandomAccessFile.class,
+                        MappedByteBuffer.class)
+                .check(KESTREL);
+    }
+
+    private static String[] packages(String... modules) {
+        return Arrays.stream(modules)
+                .map(module -> "io.kestrel." + module + "..")
+                .toArray(String[]::new);
+    }
+}
