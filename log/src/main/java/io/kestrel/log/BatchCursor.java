@@ -3,12 +3,30 @@ package io.kestrel.log;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the chained batches in order. One thread uses it; it holds no resources. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class BatchCursor {
-    BatchCursor() {}
+    private final Catalog catalog;
+    private final LogReader reader;
+    private long nextPosition;
 
-    /** The next chained batch, or null if the log has none yet. The caller knows how far the log is committed. */
+    /** The entry of the batch last returned; 0 before the first. */
+    private long index;
+
+    BatchCursor(Catalog catalog, LogReader reader, long position) {
+        this.catalog = catalog;
+        this.reader = reader;
+        this.nextPosition = position;
+    }
+
+    /**
+     * The next chained batch, or null if the log has none yet. The caller knows how far the log is committed, and
+     * stops there. After a {@link DamagedLogException} the call can be repeated.
+     */
     public @Nullable Batch next() {
-        throw new UnsupportedOperationException();
+        if (nextPosition > catalog.tip().chain().position()) return null;
+        LogRecord record = index == 0 ? reader.recordHolding(nextPosition) : reader.record(index + 1);
+        while (record.batch() == null) record = reader.record(record.header().index() + 1);
+        index = record.header().index();
+        nextPosition = record.header().chain().position() + 1;
+        return record.batch();
     }
 }

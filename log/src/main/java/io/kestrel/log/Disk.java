@@ -13,6 +13,13 @@ public final class Disk {
     /** The JDK copies through a direct buffer as large as the call, and keeps it for the life of the thread. */
     private static final int MAX_CALL_BYTES = 256 << 10;
 
+    private static final ByteBuffer ZEROS =
+            ByteBuffer.allocateDirect(MAX_CALL_BYTES).asReadOnlyBuffer();
+
+    interface Action {
+        void run() throws IOException;
+    }
+
     private Disk() {}
 
     /** Makes the creation, renaming and removal of files in {@code directory} survive a power loss. */
@@ -35,6 +42,21 @@ public final class Disk {
     public static boolean isFull(IOException failure) {
         String message = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
         return message.contains("no space") || message.contains("quota");
+    }
+
+    /** Returns false if the action failed because the disk is full. */
+    static boolean unlessFull(Action action) throws IOException {
+        try {
+            action.run();
+            return true;
+        } catch (IOException e) {
+            if (isFull(e)) return false;
+            throw e;
+        }
+    }
+
+    static void writeZeros(FileChannel file, long from, long to) throws IOException {
+        for (long at = from; at < to; ) at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
     }
 
     static FileChannel openForWriting(Path file) throws IOException {

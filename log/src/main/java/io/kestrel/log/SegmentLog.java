@@ -1,68 +1,186 @@
 package io.kestrel.log;
 
 import io.kestrel.model.StoredEvent;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The Raft log and the event store. One writer, many readers. I/O failures are UncheckedIOException, and fatal. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The Raft log and the event store in one: segment files that are written once and kept for good.
+ *
+ * <p>One thread writes, any number read, and reads see only what has been synced. Damage is a {@link
+ * DamagedLogException}, and is never returned as data. Asking beyond the end is a {@code NoSuchElementException}. An
+ * {@link UncheckedIOException} from a write is fatal: the log takes no further one.
+ */
 public final class SegmentLog implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+    private static final long ROOM_CHECK_MILLIS = 250;
+
+    private final Catalog catalog;
+    private final LogReader reader;
+    private final LogWriter writer;
+    private final LogRepair repair;
+    private final Room room;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Thread roomWatcher;
+    private volatile Recovery recovery;
+
+    private SegmentLog(Path directory, LogOptions options, SyncMark mark) throws IOException {
+        var tail = new TailRecovery(directory, options.origin());
+        room = new Room(directory, options);
+        recovery = tail.carryOut(mark, room);
+        room.check();
+
+        var damage = new DamageList();
+        if (tail.hasHoles) damage.add(tail.table.segment());
+        catalog = new Catalog(directory, options.openFiles(), tail.segments, tail.table, tail.tip);
+        reader = new LogReader(catalog, damage, options.origin());
+        writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);
+        repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
+        roomWatcher = Thread.ofPlatform().daemon().name("log-room").unstarted(this::watchRoom);
+    }
+
+    /** Opens or creates the log. Only its last segment is read. */
     public static SegmentLog open(Path directory, LogOptions options) {
-        throw new UnsupportedOperationException();
+        SegmentLog log = openUnwatched(directory, options);
+        log.roomWatcher.start();
+        return log;
     }
 
+    /** Starts no thread, so that a simulation decides the order of every file operation. */
+    static SegmentLog openUnwatched(Path directory, LogOptions options) {
+        try {
+            Disk.createDirectory(directory);
+            var mark = new SyncMark(directory);
+            try {
+                return new SegmentLog(directory, options, mark);
+            } catch (IOException | RuntimeException e) {
+                mark.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the log in " + directory, e);
+        }
+    }
+
+    /** A loss is reported after every restart, until {@link #forgetLoss}. */
     public Recovery recovery() {
-        throw new UnsupportedOperationException();
-    }
-    /** Returns once synced. On a full disk it waits for room. */
-    public void append(List<LogEntry> entries) {
-        throw new UnsupportedOperationException();
+        return recovery;
     }
 
-    public void truncateAfter(long index) {
-        throw new UnsupportedOperationException();
+    /** Call once the loss has been made good, or has been recorded elsewhere. */
+    public void forgetLoss() {
+        try {
+            new LossNote(catalog.directory).clear();
+            recovery = new Recovery(0, recovery.tornBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write in " + catalog.directory, e);
+        }
     }
+
+    /** Returns once the entries are synced. On a full disk it waits for room, or for {@link #close}. */
+    public void append(List<LogEntry> entries) {
+        writer.append(entries);
+    }
+
+    /** Drops entries that were never committed. */
+    public void truncateAfter(long index) {
+        writer.truncateAfter(index, false);
+    }
+
+    /** Drops entries that may have been acknowledged: their bytes are kept aside, and they count as a loss. */
+    public void setAsideAfter(long index) {
+        writer.truncateAfter(index, true);
+        recovery = new Recovery(new LossNote(catalog.directory).read(), recovery.tornBytes());
+    }
+
     /** The last synced entry, or 0. */
     public long lastIndex() {
-        throw new UnsupportedOperationException();
+        return catalog.tip().index();
     }
-    /** 0 if absent. */
+
+    /** 0 if there is no such entry. Near the tail this touches no file. */
     public long termAt(long index) {
-        throw new UnsupportedOperationException();
+        return reader.term(index);
     }
 
     public LogEntry entry(long index) {
-        throw new UnsupportedOperationException();
+        return reader.record(index).entry();
     }
+
     /** The chain after that entry; the origin for index 0. */
     public ChainHead chainAt(long index) {
-        throw new UnsupportedOperationException();
+        return reader.fingerprint(index).chain();
     }
+
+    public Fingerprint fingerprintAt(long index) {
+        return reader.fingerprint(index);
+    }
+
     /** The chain after the last synced entry, committed or not. */
     public ChainHead head() {
-        throw new UnsupportedOperationException();
+        return catalog.tip().chain();
     }
 
+    /** One small read, and one more for its offset if the segment is old. */
     public StoredEvent event(long position) {
-        throw new UnsupportedOperationException();
+        return reader.event(position);
     }
 
+    /** The chained batch that holds {@code position}. */
     public Batch batchAt(long position) {
-        throw new UnsupportedOperationException();
+        return Objects.requireNonNull(reader.recordHolding(position).batch());
     }
+
     /** Starts with the batch that holds {@code position}. */
     public BatchCursor batchesFrom(long position) {
-        throw new UnsupportedOperationException();
+        return new BatchCursor(catalog, reader, position);
     }
-    /** A volatile read. */
+
+    public LogRepair repair() {
+        return repair;
+    }
+
+    /** False while the disk is full or nearly so. Cheap enough to ask for every append. */
     public boolean hasRoom() {
-        throw new UnsupportedOperationException();
+        return room.hasRoom();
     }
-    /** How long the write or sync in progress has taken so far; 0 if there is none. */
+
+    /** How long the write in progress has taken so far; 0 if there is none. */
     public long pendingWriteNanos() {
-        throw new UnsupportedOperationException();
+        return writer.pendingNanos();
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        closed.countDown();
+        try (var _ = catalog.files;
+                writer) {
+            if (roomWatcher.isAlive()) roomWatcher.join();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot close the log in " + catalog.directory, e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void watchRoom() {
+        try {
+            while (!closed.await(ROOM_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+                try {
+                    room.check();
+                } catch (IOException e) {
+                    LOG.warn("Cannot tell how much room {} has: {}", catalog.directory, e.toString());
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
 }

@@ -1,0 +1,153 @@
+package io.kestrel.log;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the log's writer, readers and repairs share: which segments there are, and where the log ends. */
+final class Catalog {
+    private static final int RECENT_TABLES = 2;
+
+    /** A segment and the one after it, which says where it ends; the tail has none. */
+    record Span(Segment segment, @Nullable Segment next) {}
+
+    /** Held while bytes that readers may already see are cut or rewritten. Appends never wait for it. */
+    final ReentrantLock rewriting = new ReentrantLock();
+
+    final Path directory;
+    final OpenFiles files;
+
+    private volatile List<Segment> segments;
+    private volatile SegmentTable tail;
+    private volatile List<SegmentTable> recent = List.of();
+    private volatile Fingerprint tip;
+    private final AtomicLong truncations = new AtomicLong();
+
+    Catalog(Path directory, int openFiles, List<Segment> segments, SegmentTable tail, Fingerprint tip) {
+        this.directory = directory;
+        this.files = new OpenFiles(directory, openFiles);
+        this.segments = List.copyOf(segments);
+        this.tail = tail;
+        this.tip = tip;
+    }
+
+    /** Always begins with the segment of entry 1, so that if its file is gone that shows as a hole. */
+    static List<Segment> list(Path directory, ChainHead origin) throws IOException {
+        List<Segment> found = new ArrayList<>();
+        try (Stream<Path> files = Files.list(directory)) {
+            files.forEach(file -> Segment.named(file).ifPresent(found::add));
+        }
+        found.sort(Comparator.comparingLong(Segment::firstIndex));
+        if (found.isEmpty() || found.getFirst().firstIndex() > 1) found.addFirst(new Segment(1, origin.position() + 1));
+        return found;
+    }
+
+    /** The last synced entry. */
+    Fingerprint tip() {
+        return tip;
+    }
+
+    void advanceTo(Fingerprint newTip) {
+        tip = newTip;
+    }
+
+    /** Changes whenever entries are dropped, so that slow work can tell that what it learnt is out of date. */
+    long truncations() {
+        return truncations.get();
+    }
+
+    void retreatTo(Fingerprint newTip) {
+        truncations.incrementAndGet();
+        tip = newTip;
+    }
+
+    List<Segment> segments() {
+        return segments;
+    }
+
+    SegmentTable tail() {
+        return tail;
+    }
+
+    Span ofIndex(long index) {
+        return lastStartingBy(index, Segment::firstIndex);
+    }
+
+    Span ofPosition(long position) {
+        return lastStartingBy(position, Segment::firstPosition);
+    }
+
+    long lastIndexOf(Span span) {
+        Segment next = span.next();
+        if (next != null) return next.firstIndex() - 1;
+        long last = tip.index();
+        Segment rolledSince = ofIndex(span.segment().firstIndex()).next();
+        return rolledSince == null ? last : rolledSince.firstIndex() - 1;
+    }
+
+    @Nullable
+    SegmentTable tableInMemory(Segment segment) {
+        SegmentTable last = tail;
+        if (last.segment().equals(segment)) return last;
+        for (SegmentTable table : recent) {
+            if (table.segment().equals(segment)) return table;
+        }
+        return null;
+    }
+
+    synchronized void remember(SegmentTable table) {
+        var others = recent.stream().filter(other -> !other.segment().equals(table.segment()));
+        recent = Stream.concat(Stream.of(table), others).limit(RECENT_TABLES).toList();
+    }
+
+    synchronized void startTail(Segment segment) {
+        remember(tail);
+        tail = new SegmentTable(segment);
+        insert(segment);
+    }
+
+    synchronized void insert(Segment segment) {
+        List<Segment> more = new ArrayList<>(segments);
+        int at = more.size();
+        while (more.get(at - 1).firstIndex() > segment.firstIndex()) at--;
+        more.add(at, segment);
+        segments = List.copyOf(more);
+    }
+
+    synchronized void endWith(SegmentTable table) {
+        segments = List.copyOf(segments.subList(0, segments.lastIndexOf(table.segment()) + 1));
+        tail = table;
+        recent = List.of();
+    }
+
+    /** Returns false on a full disk: a sidecar can always be made later. */
+    boolean writeSidecar(SegmentTable table) throws IOException {
+        byte[] bytes = table.toSidecar();
+        return Disk.unlessFull(() -> {
+            try (var file = Disk.openForWriting(table.segment().sidecar(directory))) {
+                Disk.write(file, 0, bytes);
+                file.truncate(bytes.length);
+            }
+        });
+    }
+
+    private Span lastStartingBy(long wanted, ToLongFunction<Segment> start) {
+        List<Segment> all = segments;
+        int low = 0;
+        int high = all.size() - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (start.applyAsLong(all.get(middle)) <= wanted) low = middle;
+            else high = middle - 1;
+        }
+        return new Span(all.get(low), low + 1 < all.size() ? all.get(low + 1) : null);
+    }
+}

@@ -1,0 +1,36 @@
+package io.kestrel.log;
+
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The segments in which damage has been seen and not yet repaired, by first index. */
+final class DamageList {
+    private final ConcurrentSkipListSet<Long> segments = new ConcurrentSkipListSet<>();
+    private final AtomicLong rebuiltSidecars = new AtomicLong();
+    private volatile Runnable listener = () -> {};
+
+    void onDamage(Runnable newListener) {
+        listener = newListener;
+    }
+
+    void add(Segment segment) {
+        if (segments.add(segment.firstIndex())) listener.run();
+    }
+
+    void remove(long firstIndex) {
+        segments.remove(firstIndex);
+    }
+
+    List<Long> segments() {
+        return List.copyOf(segments);
+    }
+
+    void sidecarRebuilt() {
+        rebuiltSidecars.incrementAndGet();
+    }
+
+    long rebuiltSidecars() {
+        return rebuiltSidecars.get();
+    }
+}

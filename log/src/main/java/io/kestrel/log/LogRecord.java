@@ -1,0 +1,27 @@
+package io.kestrel.log;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry as it is stored.
+ *
+ * @param batch the payload, if it is a batch that extends the chain
+ */
+record LogRecord(
+        RecordHeader header, byte[] payload, @Nullable Batch batch) {
+    /** This is where the log decides whether a batch chains. */
+    static LogRecord following(ChainHead chain, LogEntry entry, long syncedThrough) {
+        byte[] payload = entry.payload();
+        Batch batch = entry.kind() == LogEntry.Kind.BATCH ? Batch.parseChecksummed(payload) : null;
+        if (batch != null && !chain.accepts(batch)) batch = null;
+        var fingerprint = new Fingerprint(entry.index(), entry.term(), batch == null ? chain : batch.head());
+        int checksum = Bytes.checksum(payload, 0, payload.length);
+        var header =
+                new RecordHeader(fingerprint, entry.kind(), batch != null, payload.length, checksum, syncedThrough);
+        return new LogRecord(header, payload, batch);
+    }
+
+    LogEntry entry() {
+        return new LogEntry(header.index(), header.fingerprint().term(), header.kind(), payload);
+    }
+}

@@ -1,0 +1,212 @@
+package io.kestrel.log;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds damage in a running log, and overwrites it in place with entries from other replicas. */
+public final class LogRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
+
+    /**
+     * One segment's state.
+     *
+     * @param brokenAtIndex the first intact entry that does not follow from the one before it, or 0
+     */
+    public record Scrubbed(long firstIndex, long lastIndex, long damagedEntries, long brokenAtIndex) {}
+
+    /** @param firstUnreadableIndex 0 if the segment is whole again */
+    public record Outcome(long repairedEntries, long firstUnreadableIndex) {}
+
+    private final Catalog catalog;
+    private final LogReader reader;
+    private final LogWriter writer;
+    private final DamageList damage;
+    private final int segmentBytes;
+
+    LogRepair(Catalog catalog, LogReader reader, LogWriter writer, DamageList damage, int segmentBytes) {
+        this.catalog = catalog;
+        this.reader = reader;
+        this.writer = writer;
+        this.damage = damage;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /** The listener runs on whichever thread meets new damage, and must not block. */
+    public void onDamage(Runnable listener) {
+        damage.onDamage(listener);
+    }
+
+    /** The first indexes of the segments with known damage, lowest first. */
+    public List<Long> damagedSegments() {
+        return damage.segments();
+    }
+
+    public long rebuiltSidecars() {
+        return damage.rebuiltSidecars();
+    }
+
+    /** Checks the segment that holds {@code index} and mends its sidecar. {@code onBytesRead} may block to slow it. */
+    public Scrubbed scrub(long index, LongConsumer onBytesRead) {
+        Inspection found = inspect(index, onBytesRead);
+        long damaged = found.scan().holes().stream()
+                .mapToLong(hole -> hole.lastIndex() - hole.firstIndex() + 1)
+                .sum();
+        return new Scrubbed(
+                found.segment().firstIndex(),
+                found.lastIndex(),
+                damaged,
+                found.scan().brokenAtIndex());
+    }
+
+    /** Fills as many holes as {@code source} can in the segment that holds {@code index}. One thread at a time. */
+    public Outcome repair(long index, EntrySource source) {
+        damage.remove(index);
+        Inspection before = inspect(index, bytes -> {});
+        long repaired = 0;
+        for (Hole hole : before.scan().holes()) repaired += fill(before, hole, source);
+
+        long unreadable = 0;
+        // Deleted segments have come back as files of their own, so there may now be several to look at.
+        for (long next = before.segment().firstIndex();
+                next <= Math.min(before.lastIndex(), catalog.tip().index()); ) {
+            Inspection after = repaired == 0 ? before : inspect(next, bytes -> {});
+            if (after.scan().holes().isEmpty()) damage.remove(after.segment().firstIndex());
+            else if (unreadable == 0)
+                unreadable = after.scan().holes().getFirst().firstIndex();
+            next = after.lastIndex() + 1;
+        }
+        return new Outcome(repaired, unreadable);
+    }
+
+    /**
+     * The other side of {@link EntrySource#fetch}: as many of those entries as are readable here, stopping once they
+     * reach {@code maxBytes}.
+     */
+    public List<LogEntry> entriesFor(long firstIndex, long lastIndex, Fingerprint anchor, int maxBytes) {
+        long truncations = catalog.truncations();
+        List<LogEntry> entries = new ArrayList<>();
+        try {
+            if (lastIndex > anchor.index()
+                    || !reader.fingerprint(anchor.index()).equals(anchor)) return List.of();
+            for (long index = firstIndex, bytes = 0; index <= lastIndex && bytes < maxBytes; index++) {
+                LogRecord record = reader.record(index);
+                entries.add(record.entry());
+                bytes += record.header().recordBytes();
+            }
+        } catch (DamagedLogException | NoSuchElementException e) {
+            LOG.debug("Can give only {} entries from {} on", entries.size(), firstIndex, e);
+        }
+        return catalog.truncations() == truncations ? entries : List.of();
+    }
+
+    /** Empty if that entry is damaged or absent. */
+    public Optional<Fingerprint> readableFingerprint(long index) {
+        try {
+            return Optional.of(reader.fingerprint(index));
+        } catch (DamagedLogException | NoSuchElementException e) {
+            return Optional.empty();
+        }
+    }
+
+    private record Inspection(Segment segment, long lastIndex, SegmentScan scan, long truncations) {}
+
+    /** Scans without the lock, and again if a truncation got in between. */
+    private Inspection inspect(long index, LongConsumer onBytesRead) {
+        try {
+            while (true) {
+                long truncations = truncationsOnceSettled();
+                Catalog.Span span = catalog.ofIndex(index);
+                Segment segment = span.segment();
+                long lastIndex = catalog.lastIndexOf(span);
+                ChainHead before = readableFingerprint(segment.firstIndex() - 1)
+                        .map(Fingerprint::chain)
+                        .orElse(null);
+                var scan = SegmentScan.through(lastIndex, catalog.directory, segment, before, onBytesRead);
+                catalog.rewriting.lock();
+                try {
+                    if (catalog.truncations() != truncations) continue;
+                    if (!scan.holes().isEmpty()) damage.add(segment);
+                    if (span.next() != null && span.equals(catalog.ofIndex(index))) adoptOffsets(scan);
+                    return new Inspection(segment, lastIndex, scan, truncations);
+                } finally {
+                    catalog.rewriting.unlock();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot check the log in " + catalog.directory, e);
+        }
+    }
+
+    private long truncationsOnceSettled() {
+        catalog.rewriting.lock();
+        try {
+            return catalog.truncations();
+        } finally {
+            catalog.rewriting.unlock();
+        }
+    }
+
+    private void adoptOffsets(SegmentScan scan) throws IOException {
+        Segment segment = scan.table().segment();
+        if (catalog.tableInMemory(segment) != null) catalog.remember(scan.table());
+        if (!scan.holes().isEmpty() || matchesSidecar(scan.table(), catalog.directory)) return;
+        if (catalog.writeSidecar(scan.table())) {
+            damage.sidecarRebuilt();
+            LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
+        }
+        catalog.files.forget(segment);
+    }
+
+    static boolean matchesSidecar(SegmentTable table, Path directory) throws IOException {
+        try {
+            return Arrays.equals(
+                    table.toSidecar(), Files.readAllBytes(table.segment().sidecar(directory)));
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    private long fill(Inspection inspection, Hole hole, EntrySource source) {
+        Optional<Fingerprint> before = readableFingerprint(hole.firstIndex() - 1);
+        if (before.isEmpty()) return 0;
+        Fingerprint anchor = anchorFor(hole);
+        var patch = new Patch(catalog, inspection.segment(), hole, before.get(), anchor, segmentBytes);
+        while (patch.nextIndex() <= hole.lastIndex()) {
+            List<LogEntry> entries = source.fetch(patch.nextIndex(), hole.lastIndex(), anchor);
+            catalog.rewriting.lock();
+            try {
+                if (catalog.truncations() != inspection.truncations() || !patch.write(entries)) break;
+                writer.reopenTail();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot repair the log in " + catalog.directory, e);
+            } finally {
+                catalog.rewriting.unlock();
+            }
+        }
+        return patch.nextIndex() - hole.firstIndex();
+    }
+
+    /**
+     * A readable fingerprint at or soon after the hole's end. A replica that has the same one has the very entries
+     * that were lost here, whether or not they are committed, so a repair cannot take in another history.
+     */
+    private Fingerprint anchorFor(Hole hole) {
+        for (long distance = 0; ; distance = 2 * distance + 1) {
+            Fingerprint tip = catalog.tip();
+            if (hole.lastIndex() + distance >= tip.index()) return tip;
+            Optional<Fingerprint> found = readableFingerprint(hole.lastIndex() + distance);
+            if (found.isPresent()) return found.get();
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.kestrel.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Remembers across restarts that synced entries were given up, until the node has been confirmed again. */
+final class LossNote {
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path directory;
+    private final Path path;
+    private final CheckedFile file;
+
+    LossNote(Path directory) {
+        this.directory = directory;
+        this.path = directory.resolve("lost");
+        this.file = new CheckedFile(path, FORMAT_VERSION);
+    }
+
+    /** The last entry that was given up, or 0. */
+    long read() {
+        try {
+            return file.read().map(bytes -> Bytes.getLong(bytes, 0)).orElse(0L);
+        } catch (DamagedFileException e) {
+            return Long.MAX_VALUE;
+        }
+    }
+
+    void write(long lostThroughIndex) {
+        file.write(ByteBuffer.allocate(Long.BYTES)
+                .putLong(Math.max(read(), lostThroughIndex))
+                .array());
+    }
+
+    void clear() throws IOException {
+        if (Files.deleteIfExists(path)) Disk.syncDirectory(directory);
+    }
+}

@@ -1,0 +1,141 @@
+package io.kestrel.log;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a whole segment and checks all of it: checksums, hashes and the chain. It steps over damage. */
+final class SegmentScan {
+    private final Segment segment;
+    private final SegmentTable table;
+    private final List<Hole> holes = new ArrayList<>();
+
+    /** Null when damage hides it. */
+    private @Nullable ChainHead chain;
+
+    private long position;
+    private long offset;
+    private long syncedThrough;
+    private long brokenAtIndex;
+
+    private SegmentScan(Segment segment, @Nullable ChainHead before) {
+        this.segment = segment;
+        this.table = new SegmentTable(segment);
+        this.chain = before;
+        this.position = segment.firstPosition() - 1;
+    }
+
+    /** Scans the last segment, whose end only the file itself knows. */
+    static SegmentScan ofTail(Path directory, Segment segment) throws IOException {
+        var scan = new SegmentScan(segment, null);
+        scan.read(segment.file(directory), Long.MAX_VALUE, bytes -> {});
+        return scan;
+    }
+
+    static SegmentScan through(
+            long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
+            throws IOException {
+        var scan = new SegmentScan(segment, before);
+        scan.read(segment.file(directory), lastIndex, onBytesRead);
+        long next = scan.table.lastIndex() + 1;
+        if (next <= lastIndex) scan.holes.add(new Hole(next, lastIndex, scan.offset, Hole.OPEN));
+        return scan;
+    }
+
+    SegmentTable table() {
+        return table;
+    }
+
+    List<Hole> holes() {
+        return holes;
+    }
+
+    /** The highest entry that some record says had been synced. */
+    long syncedThrough() {
+        return syncedThrough;
+    }
+
+    /** The first intact entry that does not follow from the intact one before it, or 0. */
+    long brokenAtIndex() {
+        return brokenAtIndex;
+    }
+
+    private void read(Path file, long lastIndex, LongConsumer onBytesRead) throws IOException {
+        try (var channel = FileChannel.open(file)) {
+            var in = new ReadAhead(channel, onBytesRead);
+            while (table.lastIndex() < lastIndex) {
+                RecordHeader header = in.headerAt(offset);
+                if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {
+                    readRecord(in, header);
+                } else if (!skipToNextHeader(in, lastIndex)) {
+                    return;
+                }
+            }
+        } catch (NoSuchFileException e) {
+            // A deleted segment is one long hole, like an empty one.
+        }
+    }
+
+    private void readRecord(ReadAhead in, RecordHeader header) throws IOException {
+        LogRecord record = verified(header, in.bytesAt(offset + RecordHeader.BYTES, header.payloadBytes()));
+        if (record == null) {
+            holes.add(new Hole(header.index(), header.index(), offset, offset + header.recordBytes()));
+        } else if (brokenAtIndex == 0 && !follows(record)) {
+            brokenAtIndex = header.index();
+        }
+        table.put(header, offset, record == null ? null : record.batch());
+        chain = header.chain();
+        position = chain.position();
+        offset += header.recordBytes();
+        syncedThrough = Math.max(syncedThrough, header.syncedThrough());
+    }
+
+    private @Nullable LogRecord verified(RecordHeader header, byte @Nullable [] payload) {
+        if (payload == null || !header.vouchesFor(payload)) return null;
+        if (!header.chained()) return new LogRecord(header, payload, null);
+        try {
+            Batch batch = Batch.parse(payload);
+            boolean belongs = batch.head().equals(header.chain()) && batch.firstPosition() > position;
+            return belongs ? new LogRecord(header, payload, batch) : null;
+        } catch (MalformedBatchException e) {
+            return null;
+        }
+    }
+
+    private boolean follows(LogRecord record) {
+        if (chain == null) return true;
+        Batch batch = record.batch();
+        return batch == null ? chain.equals(record.header().chain()) : chain.accepts(batch);
+    }
+
+    private boolean skipToNextHeader(ReadAhead in, long lastIndex) throws IOException {
+        long missing = table.lastIndex() + 1;
+        for (long at = offset + RecordHeader.BYTES; at + RecordHeader.BYTES <= in.size(); at++) {
+            RecordHeader next = in.headerAt(at);
+            if (next == null || next.index() <= missing || next.index() > lastIndex || !isPlausible(next, at)) continue;
+            holes.add(new Hole(missing, next.index() - 1, offset, at));
+            for (long index = missing; index < next.index(); index++)
+                table.putUnknown(index, next.chain().position());
+            chain = null;
+            offset = at;
+            return true;
+        }
+        return false;
+    }
+
+    /** A file has room for only so many entries and events, whatever a header with a good checksum claims. */
+    private boolean isPlausible(RecordHeader header, long at) {
+        long end = at + header.recordBytes();
+        long events = header.chain().position() - segment.firstPosition() + 1;
+        return end <= Integer.MAX_VALUE
+                && header.index() - segment.firstIndex() <= at / RecordHeader.BYTES
+                && header.syncedThrough() < header.index()
+                && header.chain().position() >= position
+                && events <= end / EventRecord.HEADER_BYTES;
+    }
+}

@@ -1,0 +1,125 @@
+package io.kestrel.log;
+
+import static io.kestrel.model.Invariants.check;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment's offsets and terms in memory. Reads take no lock: those of published entries are ordered by the log's
+ * volatile tip, and one that races with a truncation or repair fails its verification and is tried again.
+ */
+final class SegmentTable implements Offsets {
+    private static final int INITIAL_CAPACITY = 64;
+
+    private final Segment segment;
+    private volatile int[] entryOffsets = new int[INITIAL_CAPACITY];
+    private volatile int[] eventsThroughEntry = new int[INITIAL_CAPACITY];
+    private volatile long[] terms = new long[INITIAL_CAPACITY];
+    private volatile int[] eventOffsets = new int[INITIAL_CAPACITY];
+    private volatile int entryCount;
+    private volatile int eventCount;
+
+    SegmentTable(Segment segment) {
+        this.segment = segment;
+    }
+
+    Segment segment() {
+        return segment;
+    }
+
+    /** Adds the next entry, or fills in a repaired one. Without {@code batch}, its events stay unknown. */
+    synchronized void put(RecordHeader header, long offset, @Nullable Batch batch) {
+        int events = eventsThrough(header.chain().position());
+        put(header.index(), Math.toIntExact(offset), header.fingerprint().term(), events);
+        if (batch == null) return;
+        int[] target = eventOffsets;
+        int first = events - batch.eventCount();
+        for (int i = 0; i < batch.eventCount(); i++) {
+            target[first + i] = Math.toIntExact(offset + RecordHeader.BYTES + batch.offsetOfEvent(i));
+        }
+    }
+
+    /** Adds an entry whose header is gone. The chain had reached {@code position} at most. */
+    synchronized void putUnknown(long index, long position) {
+        put(index, UNKNOWN, 0, eventsThrough(position));
+    }
+
+    synchronized void truncateAfter(long index) {
+        entryCount = Math.toIntExact(index - segment.firstIndex() + 1);
+        eventCount = entryCount == 0 ? 0 : eventsThroughEntry[entryCount - 1];
+    }
+
+    long lastIndex() {
+        return segment.firstIndex() + entryCount - 1;
+    }
+
+    /** 0 if unknown. */
+    long term(long index) {
+        return holds(index) ? terms[(int) (index - segment.firstIndex())] : 0;
+    }
+
+    @Override
+    public int entry(long index) {
+        return holds(index) ? entryOffsets[(int) (index - segment.firstIndex())] : UNKNOWN;
+    }
+
+    @Override
+    public Extent event(long position) {
+        return new Extent(eventOffset(position), eventOffset(position + 1));
+    }
+
+    @Override
+    public long indexReaching(long position) {
+        int low = 0;
+        int high = entryCount - 1;
+        int[] through = eventsThroughEntry;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (through[middle] > position - segment.firstPosition()) high = middle;
+            else low = middle + 1;
+        }
+        return segment.firstIndex() + low;
+    }
+
+    /** The bytes of this segment's {@link Sidecar}. */
+    synchronized byte[] toSidecar() {
+        var out = ByteBuffer.allocate(eventCount * Sidecar.EVENT_BYTES + entryCount * Sidecar.ENTRY_BYTES);
+        var ints = out.asIntBuffer().put(eventOffsets, 0, eventCount);
+        for (int i = 0; i < entryCount; i++) ints.put(entryOffsets[i]).put(eventsThroughEntry[i]);
+        return out.array();
+    }
+
+    private void put(long index, int offset, long term, int events) {
+        int slot = Math.toIntExact(index - segment.firstIndex());
+        check(slot <= entryCount, "entry %d does not follow %d", index, lastIndex());
+        if (slot == terms.length) {
+            entryOffsets = Arrays.copyOf(entryOffsets, 2 * slot);
+            eventsThroughEntry = Arrays.copyOf(eventsThroughEntry, 2 * slot);
+            terms = Arrays.copyOf(terms, 2 * slot);
+        }
+        if (events > eventOffsets.length) eventOffsets = Arrays.copyOf(eventOffsets, events + events / 2);
+        entryOffsets[slot] = offset;
+        eventsThroughEntry[slot] = events;
+        terms[slot] = term;
+        if (events > eventCount) {
+            Arrays.fill(eventOffsets, eventCount, events, UNKNOWN);
+            eventCount = events;
+        }
+        if (slot == entryCount) entryCount = slot + 1;
+    }
+
+    private int eventOffset(long position) {
+        long slot = position - segment.firstPosition();
+        return slot >= 0 && slot < eventCount ? eventOffsets[(int) slot] : UNKNOWN;
+    }
+
+    private boolean holds(long index) {
+        return index >= segment.firstIndex() && index <= lastIndex();
+    }
+
+    private int eventsThrough(long position) {
+        return Math.toIntExact(position - segment.firstPosition() + 1);
+    }
+}

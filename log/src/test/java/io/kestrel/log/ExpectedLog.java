@@ -1,0 +1,169 @@
+package io.kestrel.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.StoredEvent;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What a log should hold, kept in plain lists, and a source of random entries to add to it. */
+final class ExpectedLog {
+    private final ChainHead origin;
+    private final RandomGenerator random;
+    private final List<LogEntry> entries = new ArrayList<>();
+    private final List<ChainHead> chains = new ArrayList<>();
+    private final List<StoredEvent> events = new ArrayList<>();
+    private long term = 1;
+
+    ExpectedLog(ChainHead origin, RandomGenerator random) {
+        this.origin = origin;
+        this.random = random;
+    }
+
+    static Event randomEvent(RandomGenerator random) {
+        byte[] data = new byte[random.nextInt(20) == 0 ? random.nextInt(3000) : random.nextInt(60)];
+        random.nextBytes(data);
+        List<String> tags = IntStream.range(0, random.nextInt(4))
+                .mapToObj(i -> "tâg:" + random.nextInt(50))
+                .toList();
+        Event event = Event.of("Type" + random.nextInt(5), tags, Data.wrap(data));
+        if (random.nextInt(4) == 0) event = event.withId(new UUID(random.nextLong(), random.nextLong()));
+        return random.nextInt(4) == 0
+                ? event.withMetadata(Map.of("by", "ada", "trace", "t" + random.nextInt()))
+                : event;
+    }
+
+    /** Adds and returns entries: mostly batches that chain, some that do not, and control entries. */
+    List<LogEntry> grow(int count) {
+        for (int i = 0; i < count; i++) {
+            if (random.nextInt(10) == 0) term++;
+            switch (random.nextInt(10)) {
+                case 0 -> add(LogEntry.Kind.NO_OP, new byte[0], head());
+                case 1 ->
+                    add(
+                            LogEntry.Kind.BARRIER,
+                            Long.toString(random.nextLong()).getBytes(StandardCharsets.UTF_8),
+                            head());
+                case 2 -> addBatch(new ChainHead(head().position(), new ChainHash(1, random.nextLong()), 0));
+                case 3 -> repeatLastEntry();
+                default -> addBatch(head());
+            }
+        }
+        return List.copyOf(entries.subList(entries.size() - count, entries.size()));
+    }
+
+    void truncateAfter(long index) {
+        entries.subList((int) index, entries.size()).clear();
+        chains.subList((int) index, chains.size()).clear();
+        events.subList((int) (head().position() - origin.position()), events.size())
+                .clear();
+        term++;
+    }
+
+    long lastIndex() {
+        return entries.size();
+    }
+
+    ChainHead head() {
+        return chainAt(lastIndex());
+    }
+
+    ChainHead chainAt(long index) {
+        return index == 0 ? origin : chains.get((int) index - 1);
+    }
+
+    LogEntry entry(long index) {
+        return entries.get((int) index - 1);
+    }
+
+    /** A healthy replica with these entries, which hands out a few at a time. */
+    EntrySource asPeer() {
+        return (first, last, anchor) -> {
+            var own = new Fingerprint(anchor.index(), entry(anchor.index()).term(), chainAt(anchor.index()));
+            assertThat(anchor).isEqualTo(own);
+            return List.copyOf(entries.subList((int) first - 1, (int) Math.min(last, first + random.nextInt(8))));
+        };
+    }
+
+    void assertHeldBy(SegmentLog log) {
+        assertThat(unreadableIn(log)).as("reads that met damage").isZero();
+        List<StoredEvent> walked = new ArrayList<>();
+        BatchCursor cursor = log.batchesFrom(origin.position() + 1);
+        for (Batch batch = cursor.next(); batch != null; batch = cursor.next()) {
+            for (long p = batch.firstPosition(); p <= batch.lastPosition(); p++) walked.add(batch.event(p));
+        }
+        same(events, walked);
+    }
+
+    /** Reads everything in every way. Each read must be right or report damage; returns how many did that. */
+    int unreadableIn(SegmentLog log) {
+        same(lastIndex(), log.lastIndex());
+        same(head(), log.head());
+        same(0L, log.termAt(lastIndex() + 1));
+        int damaged = 0;
+        for (LogEntry entry : entries) {
+            damaged += rightOrDamaged(entry, () -> log.entry(entry.index()));
+            damaged += rightOrDamaged(entry.term(), () -> log.termAt(entry.index()));
+            damaged += rightOrDamaged(chainAt(entry.index()), () -> log.chainAt(entry.index()));
+        }
+        for (StoredEvent event : events) {
+            long position = event.position().value();
+            damaged += rightOrDamaged(event, () -> log.event(position));
+            damaged += rightOrDamaged(event, () -> log.batchAt(position).event(position));
+        }
+        return damaged;
+    }
+
+    private static int rightOrDamaged(Object expected, Supplier<Object> read) {
+        try {
+            same(expected, read.get());
+            return 0;
+        } catch (DamagedLogException e) {
+            return 1;
+        }
+    }
+
+    /** The simulation makes millions of these, for which a fluent assertion is too slow. */
+    private static void same(Object expected, Object actual) {
+        if (!expected.equals(actual)) throw new AssertionError("expected " + expected + " but read " + actual);
+    }
+
+    private void addBatch(ChainHead previous) {
+        List<Event> added = new ArrayList<>();
+        List<EncodedAppend> appends = new ArrayList<>();
+        for (int left = 1 + random.nextInt(2); left > 0; left--) {
+            List<Event> some = Stream.generate(() -> randomEvent(random))
+                    .limit(1 + random.nextInt(2))
+                    .toList();
+            appends.add(EncodedAppend.of("key-" + random.nextLong(), some));
+            added.addAll(some);
+        }
+        Batch batch = Batch.seal(previous, term, random.nextLong(1000) + 100L * entries.size(), appends);
+        boolean chains = previous.equals(head());
+        for (int i = 0; chains && i < added.size(); i++) {
+            events.add(
+                    new StoredEvent(Position.of(previous.position() + 1 + i), batch.timestampMillis(), added.get(i)));
+        }
+        add(LogEntry.Kind.BATCH, batch.bytes(), chains ? batch.head() : head());
+    }
+
+    private void repeatLastEntry() {
+        if (entries.isEmpty()) addBatch(head());
+        else add(entries.getLast().kind(), entries.getLast().payload(), head());
+    }
+
+    private void add(LogEntry.Kind kind, byte[] payload, ChainHead chain) {
+        entries.add(new LogEntry(entries.size() + 1, term, kind, payload));
+        chains.add(chain);
+    }
+}

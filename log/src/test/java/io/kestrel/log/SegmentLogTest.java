@@ -1,0 +1,113 @@
+package io.kestrel.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentLogTest {
+    private static final LogOptions OPTIONS = LogOptions.tiny().startingAfter(30_000_000_000L);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ExpectedLog expected = new ExpectedLog(OPTIONS.origin(), random);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void holdsWhatWasAppendedAcrossTruncationsAndRestarts() {
+        for (int restart = 0; restart < 5; restart++) {
+            try (var log = SegmentLog.open(directory, OPTIONS)) {
+                assertThat(log.recovery()).isEqualTo(new Recovery(0, 0));
+                expected.assertHeldBy(log);
+                for (int i = 0; i < 10; i++) log.append(expected.grow(1 + random.nextInt(12)));
+                long keep = expected.lastIndex() - random.nextInt(30);
+                log.truncateAfter(keep);
+                expected.truncateAfter(keep);
+                log.append(expected.grow(restart));
+                expected.assertHeldBy(log);
+                assertThat(log.repair().rebuiltSidecars()).isZero();
+            }
+        }
+    }
+
+    @Test
+    void readsBeyondEitherEndAreRefused() {
+        try (var log = SegmentLog.open(directory, OPTIONS)) {
+            log.append(expected.grow(20));
+            assertThatThrownBy(() -> log.entry(21)).isInstanceOf(NoSuchElementException.class);
+            assertThatThrownBy(() -> log.event(log.head().position() + 1)).isInstanceOf(NoSuchElementException.class);
+            assertThatThrownBy(() -> log.event(OPTIONS.origin().position())).isInstanceOf(NoSuchElementException.class);
+        }
+    }
+
+    @Test
+    void anEntryMayBeFarLargerThanASegment() {
+        Event large = Event.of("Large").withData(Data.wrap(new byte[1 << 20]));
+        var append = EncodedAppend.of("key", Collections.nCopies(64, large));
+        Batch batch = Batch.seal(OPTIONS.origin(), 1, 5, List.of(append));
+        try (var log = SegmentLog.open(directory, OPTIONS)) {
+            log.append(List.of(
+                    new LogEntry(1, 1, LogEntry.Kind.BATCH, batch.bytes()),
+                    new LogEntry(2, 1, LogEntry.Kind.NO_OP, new byte[0])));
+        }
+        try (var log = SegmentLog.open(directory, OPTIONS)) {
+            assertThat(log.event(batch.lastPosition()).event()).isEqualTo(large);
+            assertThat(log.batchAt(batch.firstPosition()).hash()).isEqualTo(batch.hash());
+        }
+    }
+
+    @Test
+    void readersSeeNoDamageWhileTheTailIsRewrittenAndFilesAreClosedUnderThem() {
+        try (var log = SegmentLog.open(directory, OPTIONS.withOpenFiles(3));
+                var threads = Executors.newCachedThreadPool()) {
+            log.append(expected.grow(100));
+            var done = new AtomicBoolean();
+            var readers = IntStream.range(0, 3)
+                    .mapToObj(i -> CompletableFuture.runAsync(() -> readUntil(done, log), threads))
+                    .toList();
+            try {
+                for (int round = 0; round < 100; round++) {
+                    log.append(expected.grow(20));
+                    long keep = expected.lastIndex() - random.nextInt(20);
+                    log.truncateAfter(keep);
+                    expected.truncateAfter(keep);
+                }
+            } finally {
+                done.set(true);
+            }
+            readers.forEach(CompletableFuture::join);
+            assertThat(log.repair().damagedSegments()).isEmpty();
+            expected.assertHeldBy(log);
+        }
+    }
+
+    private static void readUntil(AtomicBoolean done, SegmentLog log) {
+        var random = ThreadLocalRandom.current();
+        while (!done.get()) {
+            long index = log.lastIndex() - random.nextInt(random.nextBoolean() ? 5 : 100);
+            long position = log.head().position() - random.nextInt(50);
+            try {
+                assertThat(log.entry(index).index()).isEqualTo(index);
+                assertThat(log.event(position).position().value()).isEqualTo(position);
+                assertThat(log.repair().scrub(index, bytes -> {}).damagedEntries())
+                        .isZero();
+            } catch (NoSuchElementException truncatedMeanwhile) {
+                // What was asked for is no longer part of the log.
+            }
+        }
+    }
+}
