@@ -1,0 +1,61 @@
+package io.kestrel.index;
+
+import io.kestrel.log.Batch;
+import io.kestrel.model.Query;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the index's answers about one batch with the batch itself. */
+final class BatchCheck implements Batch.Visitor {
+    private final Map<String, KeyRange> keys = new LinkedHashMap<>();
+    private final Map<Query, LongStream.Builder> matches = new LinkedHashMap<>();
+    private String type = "";
+
+    private BatchCheck() {}
+
+    /** The first thing that they disagree about, if any. */
+    static @Nullable String disagreement(Batch batch, IndexView view) {
+        var expected = new BatchCheck();
+        batch.scan(expected);
+        for (var key : expected.keys.entrySet()) {
+            if (!key.getValue().equals(view.lookUp(key.getKey())))
+                return "the key of position " + key.getValue().first();
+        }
+        long after = batch.firstPosition() - 1;
+        for (var match : expected.matches.entrySet()) {
+            long[] positions = match.getValue().build().toArray();
+            long[] found = view.find(match.getKey(), after, batch.lastPosition(), false, Integer.MAX_VALUE);
+            if (!Arrays.equals(found, positions)
+                    || view.count(match.getKey(), after, batch.lastPosition()) != positions.length) {
+                return "the type or a tag of position " + positions[0];
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void key(long firstPosition, long lastPosition, byte[] bytes, int offset, int length) {
+        keys.put(new String(bytes, offset, length, StandardCharsets.UTF_8), new KeyRange(firstPosition, lastPosition));
+    }
+
+    @Override
+    public void type(long position, byte[] bytes, int offset, int length) {
+        type = new String(bytes, offset, length, StandardCharsets.UTF_8);
+        expect(Query.ofTypes(type), position);
+    }
+
+    @Override
+    public void tag(long position, byte[] bytes, int offset, int length) {
+        String tag = new String(bytes, offset, length, StandardCharsets.UTF_8);
+        expect(Query.tagged(tag), position);
+        expect(Query.typeAndTags(type, tag), position);
+    }
+
+    private void expect(Query query, long position) {
+        matches.computeIfAbsent(query, _ -> LongStream.builder()).add(position);
+    }
+}

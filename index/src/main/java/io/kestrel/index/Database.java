@@ -1,0 +1,169 @@
+package io.kestrel.index;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The open RocksDB. Every use goes through {@link #call}, because a native call on a closed database would crash the
+ * process. Once damage is seen it is remembered, and nothing more is read.
+ */
+final class Database implements AutoCloseable {
+    interface Call<T> {
+        T on(RocksDB rocks) throws RocksDBException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+
+    final Path folder;
+    final RocksSettings settings;
+
+    private final StampedLock gate = new StampedLock();
+    private @Nullable RocksDB rocks;
+    private boolean closed;
+    private volatile @Nullable DamagedIndexException damage;
+
+    Database(Path folder, IndexOptions options) {
+        this.folder = folder;
+        this.settings = new RocksSettings(options);
+        try {
+            rocks = connect();
+        } catch (RuntimeException e) {
+            settings.close();
+            throw e;
+        }
+    }
+
+    private RocksDB connect() {
+        try {
+            try {
+                return RocksDB.open(settings.database, folder.toString());
+            } catch (RocksDBException e) {
+                if (!isDiskFull(e) || !Files.exists(folder.resolve("CURRENT"))) throw e;
+                LOG.warn("The disk is full. The index in {} answers, but saves nothing until there is room.", folder);
+                return RocksDB.openReadOnly(settings.database, folder.toString());
+            }
+        } catch (RocksDBException e) {
+            throw translate(e);
+        }
+    }
+
+    <T> T call(Call<T> call) {
+        long stamp = gate.readLock();
+        try {
+            if (closed) throw new IndexClosedException();
+            requireSound();
+            if (rocks == null)
+                throw new UncheckedIOException(new IOException("the index in " + folder + " could not be reopened"));
+            return call.on(rocks);
+        } catch (RocksDBException e) {
+            throw translate(e);
+        } catch (DamagedIndexException e) {
+            throw remember(e);
+        } finally {
+            gate.unlockRead(stamp);
+        }
+    }
+
+    /** Makes all of the files part of the database, or none. After a failure only {@link #reopen} tells which. */
+    void ingest(List<String> files) {
+        call(open -> {
+            try {
+                open.ingestExternalFile(files, settings.ingestion);
+                return true;
+            } catch (RocksDBException e) {
+                if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) throw e;
+                throw new UncheckedIOException(new IOException(e.getMessage(), e));
+            }
+        });
+    }
+
+    /** Zero if the database cannot say. Whoever uses it next will hear why. */
+    int uncompactedFiles() {
+        try {
+            return Integer.parseInt(call(open -> open.getProperty("rocksdb.num-files-at-level0")));
+        } catch (UncheckedIOException | DamagedIndexException e) {
+            return 0;
+        }
+    }
+
+    /** Clears the error state that a failed write leaves RocksDB in, and shows whether that write took effect. */
+    void reopen() {
+        long stamp = gate.writeLock();
+        try {
+            if (closed) throw new IndexClosedException();
+            disconnect();
+            rocks = connect();
+        } finally {
+            gate.unlockWrite(stamp);
+        }
+    }
+
+    /** A shortage passes and a rebuild would not help it. Anything else, an unreadable file too, counts as damage. */
+    private RuntimeException translate(RocksDBException e) {
+        String message = "the index in " + folder + ": " + e.getMessage();
+        return isEnvironmental(e)
+                ? new UncheckedIOException(new IOException(message, e))
+                : remember(new DamagedIndexException(message, e));
+    }
+
+    private static boolean isEnvironmental(RocksDBException e) {
+        return isDiskFull(e)
+                || says(e, "Too many open files")
+                || says(e, "Cannot allocate memory")
+                || says(e, "lock hold by current process")
+                || says(e, "While lock file");
+    }
+
+    private static boolean isDiskFull(RocksDBException e) {
+        Status status = e.getStatus();
+        return (status != null && status.getSubCode() == Status.SubCode.NoSpace)
+                || says(e, "No space left")
+                || says(e, "quota exceeded");
+    }
+
+    private static boolean says(RocksDBException e, String text) {
+        return String.valueOf(e.getMessage()).contains(text);
+    }
+
+    DamagedIndexException remember(DamagedIndexException found) {
+        if (damage == null) damage = found;
+        return found;
+    }
+
+    @Nullable
+    DamagedIndexException damage() {
+        return damage;
+    }
+
+    void requireSound() {
+        DamagedIndexException found = damage;
+        if (found != null) throw new DamagedIndexException(String.valueOf(found.getMessage()), found);
+    }
+
+    private void disconnect() {
+        if (rocks != null) rocks.close();
+        rocks = null;
+    }
+
+    @Override
+    public void close() {
+        long stamp = gate.writeLock();
+        try {
+            closed = true;
+            disconnect();
+            settings.close();
+        } finally {
+            gate.unlockWrite(stamp);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.kestrel.index;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds events by tag and type, and appends by idempotency key. One thread adds the log's batches in order; any number
+ * ask questions through a {@link #view()}.
+ *
+ * <p>Recent events are indexed in memory, and reach the files a part at a time. After a crash the index opens at an
+ * earlier {@link #head()}, and the caller adds the rest again from the log.
+ */
+public final class EventIndex implements AutoCloseable {
+    private final Database database;
+    private final IndexFiles files;
+    private final TypeCodes typeCodes;
+    private final Memory memory;
+    private final Flusher flusher;
+    private final long originPosition;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private EventIndex(Database database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
+        this.database = database;
+        this.files = new IndexFiles(database, options);
+        this.originPosition = origin.position();
+        Checkpoint checkpoint = Objects.requireNonNullElse(files.checkpoint(), new Checkpoint(origin, 0));
+        this.typeCodes = files.typeCodes(checkpoint.typeCodesAssigned());
+        KeyHorizon horizon = files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
+        this.memory = new Memory(options, checkpoint.head(), typeCodes, horizon, database::requireSound);
+        this.flusher = new Flusher(
+                database,
+                files,
+                memory,
+                new PartWriter(database, files, typeCodes, options),
+                options,
+                logDurableThrough);
+    }
+
+    /**
+     * Opens the index in a folder, or makes an empty one.
+     *
+     * @param logDurableThrough the position through which the local log is committed and synced. The files never go
+     *     beyond it, so after a crash they are never ahead of the log.
+     * @throws DamagedIndexException if the folder is damaged or has another format
+     */
+    public static EventIndex open(Path folder, IndexOptions options, LongSupplier logDurableThrough) {
+        return open(folder, options, logDurableThrough, ChainHead.EMPTY);
+    }
+
+    /** For a log that does not begin at position 1: {@code origin} is the head that its first batch follows. */
+    public static EventIndex open(Path folder, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
+        EventIndex index = openWithoutFlushing(folder, options, logDurableThrough, origin);
+        index.flusher.start();
+        return index;
+    }
+
+    /** Leaves it to the caller to drive the {@link #flusher()}, as a simulation does. */
+    static EventIndex openWithoutFlushing(
+            Path folder, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
+        IndexFolder.prepare(folder);
+        var database = new Database(folder, options);
+        try {
+            return new EventIndex(database, options, logDurableThrough, origin);
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    /** Moves a closed index to {@code FOLDER.damaged}, in place of any earlier one, so that the next open starts empty. */
+    public static void setAside(Path folder) {
+        IndexFolder.setAside(folder);
+    }
+
+    /** Deletes a closed index, so that the next open starts empty. A crash half way leaves no half index. */
+    public static void destroy(Path folder) {
+        IndexFolder.destroy(folder);
+    }
+
+    /** The end of the last batch added. Just after opening, the end of what the files hold. */
+    public ChainHead head() {
+        return memory.head();
+    }
+
+    /**
+     * Adds the batch that follows {@link #head()}. Blocks while memory is full of events that cannot be flushed yet,
+     * because the log has not synced them or the disk is slow or full. {@link #close()} ends that wait.
+     */
+    public void add(Batch batch) {
+        memory.add(batch);
+    }
+
+    /** False while {@link #add} would block. */
+    public boolean hasRoom() {
+        return memory.hasRoom();
+    }
+
+    /** The index as of its present head. */
+    public IndexView view() {
+        return new View(memory.head().position(), originPosition, memory, files, typeCodes);
+    }
+
+    /** The position through which the files reach: what a restart would not have to replay. */
+    public long flushedThrough() {
+        return memory.layers().flushedThrough();
+    }
+
+    /** The damage that a question, a flush or a check has met, if any has. From then on every question throws. */
+    public @Nullable DamagedIndexException damage() {
+        return database.damage();
+    }
+
+    /**
+     * Reads every file from the disk and checks its checksums. After each file, {@code throttle} is told its size in
+     * bytes; it may sleep to pace the work, or throw to end it.
+     *
+     * @throws DamagedIndexException if one is wrong
+     */
+    public void verify(LongConsumer throttle) {
+        new Scrubber(database).verifyFiles(throttle);
+    }
+
+    /**
+     * Checks the index against a batch of the log that it has already been given: each of the batch's keys, tags and
+     * types must lead to exactly the right positions in it. This takes a look-up for each, so sample the log.
+     *
+     * @throws DamagedIndexException if they disagree
+     */
+    public void verifyAgainst(Batch batch) {
+        IndexView view = view();
+        check(
+                batch.lastPosition() <= view.head(),
+                "position %d is not indexed yet: the head is %d",
+                batch.lastPosition(),
+                view.head());
+        String disagreement = BatchCheck.disagreement(batch, view);
+        if (disagreement != null)
+            throw database.remember(new DamagedIndexException(
+                    "the index disagrees with the log's " + batch + " about " + disagreement));
+    }
+
+    /** Flushes what the log has synced, and closes the files. Questions under way finish or throw. */
+    @Override
+    public void close() {
+        close(true);
+    }
+
+    void close(boolean flush) {
+        if (!closed.compareAndSet(false, true)) return;
+        try {
+            memory.close();
+            flusher.stop(flush);
+        } finally {
+            database.close();
+        }
+    }
+
+    Flusher flusher() {
+        return flusher;
+    }
+
+    Database database() {
+        return database;
+    }
+}

@@ -1,0 +1,162 @@
+package io.kestrel.index;
+
+import static io.kestrel.model.Invariants.check;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves frozen parts into the files, oldest first, each in one atomic step with its checkpoint. */
+final class Flusher {
+    private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
+    private static final Duration IDLE_WAIT = Duration.ofMillis(250);
+    private static final Duration SHORT_WAIT = Duration.ofMillis(5);
+    private static final Duration RETRY_WAIT = Duration.ofMillis(500);
+    /** Each file that awaits compaction slows every look-up, so beyond this many the flushes give way. */
+    private static final int MAX_UNCOMPACTED_FILES = 32;
+
+    private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
+    private static final int KEY_TIME_SAMPLE = 255;
+
+    private final Database database;
+    private final IndexFiles files;
+    private final Memory memory;
+    private final PartWriter writer;
+    private final int horizonKeys;
+    private final LongSupplier logDurableThrough;
+    private final Thread thread =
+            Thread.ofPlatform().name("index-flush").daemon().unstarted(this::run);
+
+    private boolean ingestInDoubt;
+    private boolean failing;
+    private long horizonMillis;
+    private volatile boolean stopping;
+
+    Flusher(
+            Database database,
+            IndexFiles files,
+            Memory memory,
+            PartWriter writer,
+            IndexOptions options,
+            LongSupplier logDurableThrough) {
+        this.database = database;
+        this.files = files;
+        this.memory = memory;
+        this.writer = writer;
+        this.horizonKeys = options.horizonKeys();
+        this.logDurableThrough = logDurableThrough;
+        this.horizonMillis = memory.layers().keyHorizon().fromMillis();
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    private void run() {
+        var random = new SplittableRandom();
+        while (!stopping && database.damage() == null) {
+            if (memory.nextToFlush(IDLE_WAIT) == null) continue;
+            giveWayToCompaction();
+            if (!stopping && !flushOne(random)) pause(failing ? RETRY_WAIT : SHORT_WAIT);
+        }
+    }
+
+    /** Flushes the oldest frozen part, if there is one that the log has synced, and says whether it did. */
+    boolean flushOne(RandomGenerator random) {
+        try {
+            FrozenPart frozen = memory.nextToFlush(Duration.ZERO);
+            if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
+            if (!tookEffectEarlier(frozen)) ingest(writer.write(frozen, random));
+            memory.flushed(horizonAfter(frozen.part()));
+            ingestInDoubt = false;
+            if (failing) LOG.info("The index in {} is being saved again.", database.folder);
+            failing = false;
+            return true;
+        } catch (RocksDBException | UncheckedIOException e) {
+            if (!failing)
+                LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder, e.getMessage());
+            failing = true;
+        } catch (DamagedIndexException e) {
+            LOG.warn("Stopped saving the index: {}", e.getMessage());
+        } catch (RuntimeException | Error e) {
+            // Without a flusher the writer would wait for ever. This way its owner hears of it and starts afresh.
+            LOG.error("Stopped saving the index in {}", database.folder, e);
+            database.remember(new DamagedIndexException("flushing the index in " + database.folder + " failed", e));
+        }
+        return false;
+    }
+
+    /** Adding to a tail twice would count its events twice, so after a failure we ask the files before trying again. */
+    private boolean tookEffectEarlier(FrozenPart frozen) {
+        if (!ingestInDoubt) return false;
+        database.reopen();
+        Checkpoint checkpoint = files.checkpoint();
+        long reached =
+                checkpoint == null ? frozen.part().after : checkpoint.head().position();
+        if (reached == frozen.head().position()) return true;
+        check(
+                reached == frozen.part().after,
+                "the files end at %d, but should end at %d",
+                reached,
+                frozen.part().after);
+        return false;
+    }
+
+    private void ingest(List<String> paths) {
+        ingestInDoubt = true;
+        database.ingest(paths);
+    }
+
+    private KeyHorizon horizonAfter(MemoryPart part) {
+        // The median of the part's last keys is "now" by the clients' clocks, whatever ours says and a few of theirs
+        // say.
+        long[] times = IntStream.range(Math.max(0, part.keys.size() - KEY_TIME_SAMPLE), part.keys.size())
+                .mapToLong(number -> KeyNames.time(part.keys.name(number), 0))
+                .filter(time -> time != KeyNames.NO_TIME)
+                .sorted()
+                .toArray();
+        if (times.length > 0) horizonMillis = times[(times.length - 1) / 2];
+        return files.keysSince(horizonMillis, horizonKeys);
+    }
+
+    private void giveWayToCompaction() {
+        long deadline = System.nanoTime() + MAX_COMPACTION_WAIT.toNanos();
+        while (!stopping && database.uncompactedFiles() > MAX_UNCOMPACTED_FILES && System.nanoTime() - deadline < 0)
+            pause(SHORT_WAIT);
+    }
+
+    private static void pause(Duration time) {
+        LockSupport.parkNanos(time.toNanos());
+    }
+
+    /** The memory must be closed first. */
+    void stop(boolean flushTheRest) {
+        stopping = true;
+        LockSupport.unpark(thread);
+        awaitThread();
+        var random = new SplittableRandom();
+        boolean more = flushTheRest && database.damage() == null;
+        while (more) more = flushOne(random);
+        writer.close();
+    }
+
+    private void awaitThread() {
+        boolean interrupted = false;
+        while (thread.isAlive()) {
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) Thread.currentThread().interrupt();
+    }
+}

@@ -1,0 +1,129 @@
+package io.kestrel.index;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Reads what has been flushed. What the files say about a position never changes, and they only ever reach further. So
+ * a reader needs no snapshot: it ignores what lies beyond the position it asked about.
+ */
+final class IndexFiles {
+    /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones. */
+    record Tail(Name term, PostingBlock block, long completeThrough) {}
+
+    private static final byte[] ABSENT = {};
+
+    private final Database database;
+    /** Lets the questions of one read, and a crowd on one tag, share a look-up. Entries are immutable, so races are harmless. */
+    private final @Nullable Tail[] recentTails;
+
+    IndexFiles(Database database, IndexOptions options) {
+        this.database = database;
+        this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 16, 16, 4096))];
+    }
+
+    /** A tail that reaches at least to where the layers' memory starts. */
+    Tail tail(Name term, Layers layers) {
+        int slot = (int) term.hash & (recentTails.length - 1);
+        Tail tail = recentTails[slot];
+        if (tail == null || !tail.term().sameAs(term) || tail.completeThrough() < layers.memoryStart()) {
+            tail = new Tail(term, readTail(term.bytes), layers.flushedThrough());
+            recentTails[slot] = tail;
+        }
+        return tail;
+    }
+
+    PostingBlock readTail(byte[] term) {
+        return database.call(rocks -> {
+            byte[] value = rocks.get(database.settings.reads, term);
+            return value == null ? PostingBlock.EMPTY : PostingBlock.decode(value, false);
+        });
+    }
+
+    /** The sealed block that covers a position, which lies before the term's tail. */
+    PostingBlock sealedBlock(Name term, long position) {
+        byte[] target = blockKey(term.bytes, position);
+        int prefix = target.length - Long.BYTES;
+        return database.call(rocks -> {
+            try (RocksIterator blocks = rocks.newIterator(database.settings.reads)) {
+                blocks.seek(target);
+                blocks.status();
+                byte[] key = blocks.isValid() ? blocks.key() : new byte[0];
+                if (key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix)) {
+                    PostingBlock block = PostingBlock.decode(blocks.value(), true);
+                    if (block.size() > 0 && block.after() < position && position <= block.through()) return block;
+                }
+                throw new DamagedIndexException("the block of postings at position " + position + " is missing");
+            }
+        });
+    }
+
+    /** The length comes first, so that one term's blocks lie together even if another's name begins with its own. */
+    static byte[] blockKey(byte[] term, long lastPosition) {
+        return ByteBuffer.allocate(1 + Integer.BYTES + term.length + Long.BYTES)
+                .put(Name.BLOCK)
+                .putInt(term.length)
+                .put(term)
+                .putLong(lastPosition)
+                .array();
+    }
+
+    @Nullable
+    KeyRange lookUp(Name key) {
+        byte[] value = read(key.bytes);
+        if (value.length == 0) return null;
+        var in = new Varints.Reader(value);
+        long first = in.next();
+        return new KeyRange(first, first + in.next());
+    }
+
+    static byte[] encode(KeyRange range, Varints.Writer out) {
+        return out.add(range.first()).add(range.last() - range.first()).take();
+    }
+
+    /** Looks at what the files hold now of the keys made at or after a time. */
+    KeyHorizon keysSince(long millis, int maxKeys) {
+        return database.call(rocks -> {
+            try (RocksIterator keys = rocks.newIterator(database.settings.reads)) {
+                LongStream.Builder hashes = LongStream.builder();
+                keys.seek(KeyNames.firstAt(millis));
+                for (int n = 0; n < maxKeys && keys.isValid(); n++, keys.next()) hashes.add(new Name(keys.key()).hash);
+                keys.status();
+                long until = keys.isValid() ? KeyNames.time(keys.key(), 0) : Long.MAX_VALUE;
+                return new KeyHorizon(millis, until, hashes.build().sorted().toArray());
+            }
+        });
+    }
+
+    @Nullable
+    Checkpoint checkpoint() {
+        byte[] value = read(Checkpoint.KEY);
+        return value.length == 0 ? null : Checkpoint.decode(value);
+    }
+
+    /** Empty if the key is absent: no stored value is. */
+    private byte[] read(byte[] key) {
+        return database.call(rocks -> Objects.requireNonNullElse(rocks.get(database.settings.reads, key), ABSENT));
+    }
+
+    TypeCodes typeCodes(int assigned) {
+        return database.call(rocks -> {
+            var codes = new TypeCodes();
+            for (int code = 1; code <= assigned; code++) {
+                byte[] name = rocks.get(typeCodeKey(code));
+                if (name == null || codes.assign(name, 0, name.length, new Name(name).hash) != code) {
+                    throw new DamagedIndexException("the name of event type " + code + " is missing");
+                }
+            }
+            return codes;
+        });
+    }
+
+    static byte[] typeCodeKey(int code) {
+        return new byte[] {Name.TYPE_CODE, (byte) (code >> 8), (byte) code};
+    }
+}

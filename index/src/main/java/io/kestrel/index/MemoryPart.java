@@ -1,0 +1,96 @@
+package io.kestrel.index;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The postings and keys of some consecutive batches, in a few primitive arrays. One thread adds; readers take no lock.
+ * They may see part of a batch that is still being added, and ignore it because it lies beyond their view's head.
+ */
+final class MemoryPart {
+    private static final VarHandle RANGE = MethodHandles.arrayElementVarHandle(long[].class);
+
+    /** This part holds the events after this position. */
+    final long after;
+
+    final NameTable terms;
+    final NameTable keys;
+
+    private final PostingLists postings;
+    private final RunningCounts runningCounts = new RunningCounts();
+    /** For each key, the distances from {@link #after} to its first and last events. */
+    private volatile long[] keyRanges;
+
+    private volatile long newestKeyTime = KeyNames.NO_TIME;
+
+    MemoryPart(long after) {
+        this(after, new NameTable(0, 0), new PostingLists(0, 0), new NameTable(0, 0), 0);
+    }
+
+    private MemoryPart(long after, NameTable terms, PostingLists postings, NameTable keys, int expectedKeys) {
+        this.after = after;
+        this.terms = terms;
+        this.postings = postings;
+        this.keys = keys;
+        this.keyRanges = new long[expectedKeys];
+    }
+
+    MemoryPart successor(long lastPosition) {
+        return new MemoryPart(
+                lastPosition, terms.successor(), postings.successor(), keys.successor(), Growth.withSlack(keys.size()));
+    }
+
+    void addPosting(byte[] name, int offset, int length, long hash, long position, int typeCode) {
+        postings.append(terms.add(name, offset, length, hash), MemoryRun.posting(position - after, typeCode));
+    }
+
+    void addKey(byte[] name, int offset, int length, long hash, long first, long last) {
+        int number = keys.add(name, offset, length, hash);
+        if (number >= keyRanges.length) keyRanges = Arrays.copyOf(keyRanges, Growth.toHold(number + 1));
+        RANGE.setRelease(keyRanges, number, ((first - after) << 32) | (last - after));
+        long time = KeyNames.time(name, offset);
+        if (time > newestKeyTime) newestKeyTime = time;
+    }
+
+    /** The postings of the term with this number, which may be absent. The caller knows where this part ends. */
+    MemoryRun run(int termNumber, long through) {
+        long list = postings.list(termNumber);
+        return new MemoryRun(after, through, postings.pool(), PostingLists.start(list), PostingLists.size(list));
+    }
+
+    int count(Name term, TypeFilter types, long countAfter, long through) {
+        int number = terms.find(term);
+        if (number == NameTable.ABSENT) return 0;
+        MemoryRun run = run(number, through);
+        int from = countAfter <= after ? 0 : run.countThrough(countAfter);
+        int to = run.countThrough(through);
+        if (types.acceptsAll() || from == to) return to - from;
+        int count = 0;
+        for (int code : types.codes()) count += runningCounts.count(number, run, code, from, to);
+        return count;
+    }
+
+    @Nullable
+    KeyRange lookUp(Name key) {
+        if (KeyNames.time(key.bytes, 0) > newestKeyTime) return null;
+        return keyRange(keys.find(key));
+    }
+
+    @Nullable
+    KeyRange keyRange(int keyNumber) {
+        long[] ranges = keyRanges;
+        if (keyNumber == NameTable.ABSENT || keyNumber >= ranges.length) return null;
+        long range = (long) RANGE.getAcquire(ranges, keyNumber);
+        return range == 0 ? null : new KeyRange(after + (range >>> 32), after + (int) range);
+    }
+
+    long usedBytes() {
+        return terms.usedBytes() + postings.usedBytes() + keys.usedBytes() + (long) keys.size() * Long.BYTES;
+    }
+
+    long heapBytes() {
+        return terms.heapBytes() + postings.heapBytes() + keys.heapBytes() + (long) keyRanges.length * Long.BYTES;
+    }
+}

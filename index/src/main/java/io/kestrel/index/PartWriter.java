@@ -1,0 +1,128 @@
+package io.kestrel.index;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** Writes a frozen part as sorted files, ready to be ingested together. */
+final class PartWriter implements AutoCloseable {
+    private final Database database;
+    private final IndexFiles files;
+    private final TypeCodes typeCodes;
+    private final int blockPostings;
+    private final @Nullable ExecutorService helpers;
+
+    PartWriter(Database database, IndexFiles files, TypeCodes typeCodes, IndexOptions options) {
+        this.database = database;
+        this.files = files;
+        this.typeCodes = typeCodes;
+        this.blockPostings = options.blockPostings();
+        this.helpers = options.threads() == 1
+                ? null
+                : Executors.newFixedThreadPool(
+                        options.threads() - 1,
+                        Thread.ofPlatform().name("index-flush-", 1).daemon().factory());
+    }
+
+    /**
+     * Returns the files' paths. Every earlier part must have been ingested, since tails are read from the files.
+     *
+     * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
+     */
+    List<String> write(FrozenPart frozen, RandomGenerator random) throws RocksDBException {
+        MemoryPart part = frozen.part();
+        Path folder = IndexFolder.emptyStaging(database.folder);
+        var sealing = inBackground(() -> Sealing.of(part, files, blockPostings, random));
+        var keyFiles = inBackground(() -> writeKeys(part, folder));
+        try {
+            int[] order = part.terms.sorted();
+            List<String> written = writePostings(frozen, order, result(sealing), folder);
+            written.addAll(result(keyFiles));
+            return written;
+        } finally {
+            // Nothing may still be writing when the caller tries again or closes the database.
+            CompletableFuture.allOf(sealing, keyFiles).exceptionally(_ -> null).join();
+        }
+    }
+
+    private List<String> writePostings(FrozenPart frozen, int[] order, Sealing sealing, Path folder)
+            throws RocksDBException {
+        MemoryPart part = frozen.part();
+        var out = new Varints.Writer();
+        try (var file = new SortedFile(folder.resolve("postings.sst"), database.settings)) {
+            for (var block : sealing.blocks().entrySet()) file.put(block.getKey(), block.getValue());
+            for (int number : order) {
+                byte[] tail = sealing.tails()[number];
+                if (tail != null) file.put(part.terms.name(number), tail);
+                else
+                    file.append(
+                            part.terms.name(number),
+                            PostingBlock.encodeAddition(part.run(number, Long.MAX_VALUE), out));
+            }
+            for (int code = 1; code <= frozen.typeCodesAssigned(); code++)
+                file.put(IndexFiles.typeCodeKey(code), typeCodes.name(code));
+            file.put(Checkpoint.KEY, new Checkpoint(frozen.head(), frozen.typeCodesAssigned()).encode());
+            List<String> written = new ArrayList<>();
+            file.finish(written);
+            return written;
+        }
+    }
+
+    /** Time-ordered keys get a file of their own. It overlaps little that is older, so compaction seldom rewrites it. */
+    private List<String> writeKeys(MemoryPart part, Path folder) throws RocksDBException {
+        var out = new Varints.Writer();
+        try (var other = new SortedFile(folder.resolve("keys.sst"), database.settings);
+                var timed = new SortedFile(folder.resolve("timed-keys.sst"), database.settings)) {
+            for (int number : part.keys.sorted()) {
+                byte[] name = part.keys.name(number);
+                KeyRange range = Objects.requireNonNull(part.keyRange(number));
+                (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(range, out));
+            }
+            List<String> written = new ArrayList<>();
+            other.finish(written);
+            timed.finish(written);
+            return written;
+        }
+    }
+
+    private interface Task<T> {
+        T run() throws RocksDBException;
+    }
+
+    private <T> CompletableFuture<T> inBackground(Task<T> task) {
+        Executor executor = helpers != null ? helpers : Runnable::run;
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return task.run();
+                    } catch (RocksDBException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                executor);
+    }
+
+    private static <T> T result(CompletableFuture<T> task) throws RocksDBException {
+        try {
+            return task.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RocksDBException failure) throw failure;
+            if (e.getCause() instanceof RuntimeException failure) throw failure;
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (helpers != null) helpers.shutdown();
+    }
+}

@@ -1,0 +1,90 @@
+package io.kestrel.index;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.StringAppendOperator;
+
+/** How RocksDB is set up, and the native objects that takes. */
+final class RocksSettings implements AutoCloseable {
+    private static final long MIB = 1 << 20;
+    /** Files are written back in steps this small, so that a sync of the log never queues behind a whole file. */
+    private static final long WRITE_BACK_BYTES = MIB / 2;
+
+    private static final long RATE_REFILL_MICROS = 10_000;
+
+    private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+
+    final Options database;
+    final EnvOptions newFiles;
+    final IngestExternalFileOptions ingestion;
+    final ReadOptions reads;
+    /** For opening a file apart from the database and its cache. */
+    final Options scrubbing;
+
+    RocksSettings(IndexOptions options) {
+        NativeLibrary.load();
+        database = own(new Options())
+                .setCreateIfMissing(true)
+                .setMergeOperator(own(new StringAppendOperator("")))
+                .setTableFormatConfig(tableFormat(options))
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setLevelCompactionDynamicLevelBytes(true)
+                .setMaxBytesForLevelBase(256 * MIB)
+                .setTargetFileSizeBase(32 * MIB)
+                .setTargetFileSizeMultiplier(2)
+                .setMaxBackgroundJobs(options.threads() + 1)
+                .setRateLimiter(own(new RateLimiter(options.compactionBytesPerSecond(), RATE_REFILL_MICROS)))
+                .setBytesPerSync(WRITE_BACK_BYTES)
+                // A start opens only some of the files, however many there are.
+                .setMaxOpenFiles(2048)
+                .setMaxFileOpeningThreads(options.threads())
+                .setSkipStatsUpdateOnDbOpen(true)
+                .setMaxManifestFileSize(16 * MIB)
+                .setAllowFAllocate(false)
+                // Nothing goes through the memtable.
+                .setWriteBufferSize(MIB)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setStatsDumpPeriodSec(0)
+                .setMaxLogFileSize(MIB)
+                .setKeepLogFileNum(2);
+        newFiles = own(new EnvOptions()).setBytesPerSync(WRITE_BACK_BYTES);
+        ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
+        reads = own(new ReadOptions());
+        scrubbing = own(new Options()).setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+    }
+
+    private BlockBasedTableConfig tableFormat(IndexOptions options) {
+        return new BlockBasedTableConfig()
+                .setBlockCache(own(new LRUCache(options.cacheBytes(), -1, false, 0.5)))
+                .setBlockSize(4096)
+                .setFilterPolicy(own(new BloomFilter(10)))
+                // Filters and block indexes grow with the log, so they are cut up and compete for the cache.
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true);
+    }
+
+    private <T extends AbstractNativeReference> T own(T object) {
+        owned.push(object);
+        return object;
+    }
+
+    @Override
+    public void close() {
+        while (!owned.isEmpty()) owned.pop().close();
+    }
+}

@@ -1,0 +1,37 @@
+package io.kestrel.index;
+
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps tails short. A flush adds to most tails blindly; for a few it reads the tail, cuts full blocks off its front,
+ * and writes it anew.
+ *
+ * <p>Which few? Nobody knows a tail's length without reading it, so each new posting elects its term with a chance of
+ * one in a block's size. A term that fills a block in one flush is always elected. One that trickles in over years is
+ * elected about once a block, and the chance that its tail grows twenty blocks long is about one in a hundred million.
+ *
+ * @param blocks the newly sealed blocks by their keys, in order
+ * @param tails by term number: the tail that replaces the stored one, or null to add to it
+ */
+record Sealing(NavigableMap<byte[], byte[]> blocks, byte[][] tails) {
+    static Sealing of(MemoryPart part, IndexFiles files, int blockPostings, RandomGenerator random) {
+        var sealing = new Sealing(new TreeMap<>(Arrays::compareUnsigned), new byte[part.terms.size()][]);
+        var out = new Varints.Writer();
+        for (int number = 0; number < part.terms.size(); number++) {
+            Run run = part.run(number, Long.MAX_VALUE);
+            if (random.nextInt(blockPostings) >= run.size()) continue;
+            byte[] term = part.terms.name(number);
+            PostingBlock stored = files.readTail(term);
+            if (stored.size() + run.size() <= blockPostings) continue;
+            PostingBlock tail = stored.extended(
+                    run,
+                    blockPostings,
+                    block -> sealing.blocks.put(IndexFiles.blockKey(term, block.through()), block.encode(out)));
+            sealing.tails[number] = tail.encode(out);
+        }
+        return sealing;
+    }
+}

@@ -1,0 +1,60 @@
+package io.kestrel.index;
+
+import org.jspecify.annotations.Nullable;
+
+/** The postings of one tag or type, in memory and in the files, for the length of one question. */
+final class TermHistory {
+    private final Name term;
+    private final Layers layers;
+    private final IndexFiles files;
+    private IndexFiles.@Nullable Tail tail;
+
+    TermHistory(Name term, Layers layers, IndexFiles files) {
+        this.term = term;
+        this.layers = layers;
+        this.files = files;
+    }
+
+    long count(TypeFilter types, long after, long through) {
+        long count = 0;
+        long split = after;
+        if (after < layers.memoryStart()) {
+            split = Math.min(through, tail().completeThrough());
+            count = rankInFiles(split, types) - rankInFiles(after, types);
+        }
+        if (split >= through) return count;
+        for (int index = layers.partAt(split + 1); index < layers.parts().size(); index++) {
+            MemoryPart part = layers.parts().get(index);
+            if (part.after >= through) break;
+            count += part.count(term, types, split, through);
+        }
+        return count;
+    }
+
+    /** The postings around a position. */
+    Run runAt(long position) {
+        if (position <= layers.memoryStart()) return blockAt(position);
+        int index = layers.partAt(position);
+        MemoryPart part = layers.parts().get(index);
+        return part.run(part.terms.find(term), layers.endOf(index));
+    }
+
+    /** The last position for which the run can be trusted. A tail has no end of its own. */
+    long endOf(Run run) {
+        return run instanceof PostingBlock ? Math.min(run.through(), tail().completeThrough()) : run.through();
+    }
+
+    private long rankInFiles(long position, TypeFilter types) {
+        return position == 0 ? 0 : blockAt(position).rank(position, types);
+    }
+
+    private PostingBlock blockAt(long position) {
+        PostingBlock newest = tail().block();
+        return position > newest.after() ? newest : files.sealedBlock(term, position);
+    }
+
+    private IndexFiles.Tail tail() {
+        if (tail == null) tail = files.tail(term, layers);
+        return tail;
+    }
+}
