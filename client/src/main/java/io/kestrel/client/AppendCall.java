@@ -1,0 +1,129 @@
+package io.kestrel.client;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Group;
+import io.kestrel.model.Limits;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An append or a group, which is sent again unchanged until every member has a final answer. */
+final class AppendCall extends Call<List<AppendResult>> {
+    private final Wire.@Nullable Append lone;
+    private final Wire.@Nullable Group group;
+    private final @Nullable AppendResult[] settled;
+
+    /** Attempts that were sent and not refused. While there is one, no refusal of another proves anything. */
+    private int mayHaveApplied;
+
+    AppendCall(Group request, long deadlineNanos) {
+        super(Kind.APPEND, deadlineNanos);
+        boolean isLone =
+                request.members().size() == 1 && request.shared().clauses().isEmpty();
+        // Checked here as well as in the node, since one oversized message would end the stream for every call on it.
+        if (isLone) Limits.validate(request.members().get(0));
+        else Limits.validate(request);
+        lone = isLone ? ToWire.append(request.members().get(0)) : null;
+        group = isLone ? null : ToWire.group(request);
+        settled = new AppendResult[request.members().size()];
+    }
+
+    @Override
+    void writeTo(Wire.Request.Builder request) {
+        if (lone != null) request.setAppend(lone);
+        if (group != null) request.setGroup(group);
+    }
+
+    @Override
+    void sent() {
+        mayHaveApplied++;
+    }
+
+    @Override
+    @Nullable
+    List<AppendResult> interpret(Wire.Reply reply) {
+        List<AppendResult> results = decode(reply);
+        boolean open = false;
+        boolean unknown = false;
+        for (int i = 0; i < settled.length; i++) {
+            AppendResult result = results.get(i);
+            if (result instanceof Refused refused) {
+                setback = refused;
+            } else if (result instanceof Unknown doubt) {
+                unknown = true;
+                setBack(doubt.reason());
+            } else if (settled[i] == null) {
+                settled[i] = settle(result);
+            }
+            open |= settled[i] == null;
+        }
+        if (!unknown) mayHaveApplied--;
+        return open ? null : answers();
+    }
+
+    /** Most kinds of Invalid hold for every copy of a request. These two say nothing about an earlier one. */
+    private AppendResult settle(AppendResult result) {
+        if (mayHaveApplied > 1
+                && result instanceof Invalid invalid
+                && (invalid.kind() == Invalid.Kind.OTHER_HISTORY || invalid.kind() == Invalid.Kind.BEYOND_HEAD)) {
+            return new Unknown("an earlier attempt was not answered, and now: " + invalid.message());
+        }
+        return result;
+    }
+
+    private List<AppendResult> decode(Wire.Reply reply) {
+        if (reply.hasAppend()) return List.of(FromWire.appendResult(reply.getAppend()));
+        if (reply.hasGroup()) return FromWire.groupResult(reply.getGroup());
+        AppendResult forAll;
+        if (reply.hasInvalid()) forAll = FromWire.invalid(reply.getInvalid());
+        else if (reply.hasRefused()) forAll = FromWire.refused(reply.getRefused());
+        else forAll = new Unknown("the node sent an answer that this client does not know");
+        return Collections.nCopies(settled.length, forAll);
+    }
+
+    @Override
+    long reach(List<AppendResult> results) {
+        long reach = 0;
+        for (AppendResult result : results) {
+            if (result instanceof Committed committed)
+                reach = Math.max(reach, committed.last().value());
+            if (result instanceof Conflict conflict) {
+                if (conflict.cause() instanceof BrokenClause broken)
+                    reach = Math.max(reach, broken.position().value());
+                if (conflict.missed() != null)
+                    reach = Math.max(reach, conflict.missed().head().value());
+            }
+        }
+        return reach;
+    }
+
+    boolean lostToARival() {
+        return settled[0] instanceof Conflict;
+    }
+
+    @Override
+    void giveUp() {
+        answer.complete(answers());
+    }
+
+    private List<AppendResult> answers() {
+        if (settled.length == 1) return List.of(answerFor(0));
+        return IntStream.range(0, settled.length).mapToObj(this::answerFor).toList();
+    }
+
+    private AppendResult answerFor(int member) {
+        AppendResult result = settled[member];
+        if (result != null) return result;
+        return mayHaveApplied > 0 ? new Unknown(setback.reason()) : setback;
+    }
+}

@@ -1,0 +1,48 @@
+package io.kestrel.client;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.protocol.Wire;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its caller's deadline. It is encoded once, so every attempt sends the very same request. */
+abstract class Call<T> {
+    enum Kind {
+        APPEND,
+        READ
+    }
+
+    final CompletableFuture<T> answer = new CompletableFuture<>();
+    final Kind kind;
+    final long deadlineNanos;
+
+    /** Counts the attempts so far. Only the latest may ask for another. */
+    int attempts;
+
+    /** Why the last attempt failed, and how long its node asked us to wait. */
+    AppendResult.Refused setback = new AppendResult.Refused("no node answered in time", Duration.ZERO);
+
+    Call(Kind kind, long deadlineNanos) {
+        this.kind = kind;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    abstract void writeTo(Wire.Request.Builder request);
+
+    /** The final answer in this reply, or null if it takes another attempt. */
+    abstract @Nullable T interpret(Wire.Reply reply);
+
+    /** The furthest position that the answer proves to be committed. */
+    abstract long reach(T value);
+
+    /** Answers with the best that is known. */
+    abstract void giveUp();
+
+    /** An attempt was handed to the network. Until it is answered it may have arrived. */
+    void sent() {}
+
+    final void setBack(String reason) {
+        setback = new AppendResult.Refused(reason, Duration.ZERO);
+    }
+}

@@ -1,0 +1,51 @@
+package io.kestrel.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The threads that clients run on. Any number of clients can share one runtime; each lives on one of its event loops. */
+public final class ClientRuntime implements AutoCloseable {
+    private final EventLoopGroup group;
+    private final List<Loop> loops = new ArrayList<>();
+    private final AtomicInteger next = new AtomicInteger();
+
+    private ClientRuntime(int threads) {
+        boolean epoll = Epoll.isAvailable();
+        group = new MultiThreadIoEventLoopGroup(
+                threads,
+                new DefaultThreadFactory("kestrel-client", true),
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        for (EventExecutor loop : group) {
+            loops.add(new Loop((EventLoop) loop, epoll ? EpollSocketChannel.class : NioSocketChannel.class));
+        }
+    }
+
+    public static ClientRuntime start(int threads) {
+        if (threads < 1) throw new IllegalArgumentException("a runtime needs at least one thread");
+        return new ClientRuntime(threads);
+    }
+
+    Loop nextLoop() {
+        return loops.get(Math.floorMod(next.getAndIncrement(), loops.size()));
+    }
+
+    /** Also closes every client that is still open on it. */
+    @Override
+    public void close() {
+        loops.forEach(Loop::closeRoutes);
+        // The quiet period lets connections finish closing.
+        group.shutdownGracefully(100, 2_000, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,191 @@
+package io.kestrel.client;
+
+import io.grpc.ChannelCredentials;
+import io.kestrel.client.decision.Decider;
+import io.kestrel.protocol.Wire;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each call to the best node and tries again until its deadline. An attempt that looks stuck is not withdrawn but
+ * joined by another elsewhere, so a wrong suspicion costs one more request and no time.
+ */
+final class ClusterRoute extends Route {
+    private static final int READ_PATIENCE_TICKS = Loop.ticksIn(150);
+    private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
+    private static final int APPEND_PATIENCE_TICKS = Loop.ticksIn(100);
+    private static final int REVIEW_EVERY_TICKS = Loop.ticksIn(50);
+    private static final int SHUN_TICKS = Loop.ticksIn(2_000);
+    private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
+    private static final int FIRST_WAVE = 16;
+
+    private final Members members;
+    private final Retries appendRetries = new Retries(this::resend);
+    private final Retries readRetries = new Retries(this::resend);
+    private final AtomicLong lastSeen = new AtomicLong();
+    // Clients on one loop take their turns to review, so that their probes do not arrive together.
+    private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
+    private volatile @Nullable UUID history;
+    private long leaderSinceTick;
+
+    final Decider decider;
+
+    ClusterRoute(Loop loop, List<String> seeds, ChannelCredentials credentials, @Nullable UUID history, int mostCalls) {
+        super(loop, credentials, mostCalls);
+        this.members = new Members(this, seeds);
+        this.history = history;
+        this.decider = new Decider(new WholeReads(this), loop::later, mostCalls);
+    }
+
+    @Override
+    void dispatch(Call<?> call) {
+        Node node = call.kind == Call.Kind.APPEND ? members.forAppends() : members.forReads();
+        if (node != null) {
+            node.exchange().send(call);
+        } else {
+            if (call.attempts == 0) call.setBack("no node can be reached");
+            retry(call);
+        }
+    }
+
+    private void resend(Call<?> call) {
+        counters.count(Counters.Of.RESENDS);
+        dispatch(call);
+    }
+
+    private void retry(Call<?> call) {
+        // From here on, no attempt that is still out is the latest.
+        call.attempts++;
+        retries(call.kind).add(call, System.nanoTime());
+    }
+
+    @Override
+    void attemptFailed(Call<?> call, Node node) {
+        if (call.kind == Call.Kind.READ || !node.equals(members.leader())) avoid(node);
+        retry(call);
+    }
+
+    @Override
+    void succeeded(Call<?> call, long reach) {
+        see(reach);
+        if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
+        retries(call.kind).succeeded();
+    }
+
+    @Override
+    void heard(Node node, Wire.Replies replies, boolean fromAnotherHistory) {
+        if (fromAnotherHistory) {
+            avoid(node);
+        } else if (members.learn(node, replies)) {
+            counters.count(Counters.Of.LEADER_CHANGES);
+            leaderSinceTick = loop.ticks();
+            appendRetries.startAfresh(FIRST_WAVE);
+            readRetries.startAfresh(FIRST_WAVE);
+        }
+    }
+
+    @Override
+    void tick(long nowNanos) {
+        members.refreshIfDue();
+        boolean reviewing = loop.ticks() % REVIEW_EVERY_TICKS == reviewPhase;
+        boolean appendsStuck = !appendRetries.isEmpty();
+        for (Node node : List.copyOf(members.all())) {
+            Exchange exchange = node.openExchange();
+            if (exchange == null) continue;
+            exchange.tick();
+            if (!reviewing) continue;
+            appendsStuck |= reviewAppends(node, exchange);
+            reviewReads(node, exchange);
+            if (exchange.silentTicks() >= RECONNECT_AFTER_TICKS) exchange.end("it has gone silent");
+        }
+        if (reviewing && appendsStuck) members.probe();
+        appendRetries.tick(nowNanos);
+        readRetries.tick(nowNanos);
+        super.tick(nowNanos);
+        if (reviewing) decider.expire(nowNanos);
+    }
+
+    /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether any are stalled. */
+    private boolean reviewAppends(Node node, Exchange exchange) {
+        if (exchange.stalledTicks(Call.Kind.APPEND) < APPEND_PATIENCE_TICKS) return false;
+        Node better = members.forAppends();
+        if (better == null || better.equals(node) || !better.isResponsive()) return true;
+        int sinceNewLeader = (int) Math.min(loop.ticks() - leaderSinceTick, Integer.MAX_VALUE);
+        int patience = exchange.isSilent() ? 0 : sinceNewLeader;
+        List<Call<?>> moved = move(exchange, Call.Kind.APPEND, call -> patience, node);
+        if (!moved.isEmpty()) appendRetries.startAfresh(FIRST_WAVE);
+        return true;
+    }
+
+    /** A node that is cut off still answers pings, but cannot reach the head that a read asks for. */
+    private void reviewReads(Node node, Exchange exchange) {
+        if (members.all().size() == 1) return;
+        boolean stalled = exchange.stalledTicks(Call.Kind.READ) >= READ_PATIENCE_TICKS;
+        int patience = stalled ? READ_PATIENCE_TICKS : LONE_READ_PATIENCE_TICKS;
+        if (!exchange.hasWaited(patience)) return;
+        if (!move(exchange, Call.Kind.READ, call -> patience * call.attempts, node)
+                .isEmpty()) avoid(node);
+    }
+
+    private List<Call<?>> move(Exchange exchange, Call.Kind kind, ToIntFunction<Call<?>> patienceTicks, Node node) {
+        List<Call<?>> overdue = exchange.overdue(kind, patienceTicks);
+        for (Call<?> call : overdue) {
+            call.setBack(node.address + " did not answer in time");
+            retry(call);
+        }
+        return overdue;
+    }
+
+    private void avoid(Node node) {
+        node.shun(SHUN_TICKS);
+        if (node.equals(members.forReads())) members.reconsiderReader();
+    }
+
+    private Retries retries(Call.Kind kind) {
+        return kind == Call.Kind.APPEND ? appendRetries : readRetries;
+    }
+
+    @Override
+    Collection<Node> nodes() {
+        return members.all();
+    }
+
+    @Override
+    @Nullable
+    Node nodeForFeed() {
+        return members.choose();
+    }
+
+    @Override
+    boolean resumesFeeds() {
+        return true;
+    }
+
+    @Override
+    @Nullable
+    UUID history() {
+        return history;
+    }
+
+    @Override
+    boolean acceptHistory(String text) {
+        UUID heard = UUID.fromString(text);
+        if (history == null) history = heard;
+        return heard.equals(history);
+    }
+
+    @Override
+    void see(long position) {
+        if (position > lastSeen.get()) lastSeen.set(position);
+    }
+
+    @Override
+    long lastSeen() {
+        return lastSeen.get();
+    }
+}

@@ -1,0 +1,234 @@
+package io.kestrel.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.Wire;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/**
+ * One Exchange stream to one node. Calls made in the same turn of the event loop share a message. It never retries; it
+ * tells its {@link Route} what became of each attempt.
+ */
+final class Exchange extends ClientCall.Listener<Wire.Replies> {
+    private static final int MESSAGE_BYTES = 256 << 10;
+    private static final int PING_AFTER_TICKS = Loop.ticksIn(100);
+    private static final int SILENT_AFTER_TICKS = Loop.ticksIn(600);
+    private static final long REPLY_MARGIN_MILLIS = 200;
+
+    static final class Attempt {
+        final Call<?> call;
+        final int number;
+        final long startTick;
+
+        Attempt(Call<?> call, long startTick) {
+            this.call = call;
+            this.number = ++call.attempts;
+            this.startTick = startTick;
+        }
+
+        /** False once the call is answered or another attempt has taken over. */
+        boolean isCurrent() {
+            return number == call.attempts && !call.answer.isDone();
+        }
+    }
+
+    private final Node node;
+    private final Route route;
+    private final ClientCall<Wire.Requests, Wire.Replies> stream;
+    private final Queue<Attempt> unsent = new ArrayDeque<>();
+    private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
+    private final Runnable flush = this::flush;
+
+    // By kind of call: how many are under way, and for how many ticks none of them has been answered.
+    private final int[] underWay = new int[Call.Kind.values().length];
+    private final int[] stalledTicks = new int[Call.Kind.values().length];
+
+    private long lastId;
+    private int silentTicks;
+    private boolean flushDue;
+    private boolean pingDue;
+    private boolean awaitingPong;
+    private boolean pinned;
+    private boolean sentUnpinned;
+    private boolean foreign;
+    private boolean ended;
+
+    private Exchange(Node node, Route route) {
+        this.node = node;
+        this.route = route;
+        this.stream = node.newCall(StoreGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+    }
+
+    static Exchange open(Node node, Route route) {
+        Exchange exchange = new Exchange(node, route);
+        exchange.stream.start(exchange, new Metadata());
+        exchange.stream.request(Integer.MAX_VALUE);
+        exchange.ping();
+        return exchange;
+    }
+
+    void send(Call<?> call) {
+        unsent.add(new Attempt(call, route.loop.ticks()));
+        underWay[call.kind.ordinal()]++;
+        flushSoon();
+    }
+
+    /** The answer says who leads, and proves that the node is alive. */
+    void ping() {
+        if (awaitingPong) return;
+        awaitingPong = true;
+        pingDue = true;
+        flushSoon();
+    }
+
+    /** Not even a ping is answered. A slow append alone proves nothing: the leader holds losers until their turn. */
+    boolean isSilent() {
+        return silentTicks >= SILENT_AFTER_TICKS;
+    }
+
+    int silentTicks() {
+        return silentTicks;
+    }
+
+    int stalledTicks(Call.Kind kind) {
+        return stalledTicks[kind.ordinal()];
+    }
+
+    void tick() {
+        for (int kind = 0; kind < underWay.length; kind++) {
+            stalledTicks[kind] = underWay[kind] == 0 ? 0 : stalledTicks[kind] + 1;
+        }
+        if (!awaitingPong && unanswered.isEmpty()) return;
+        if (++silentTicks >= PING_AFTER_TICKS) ping();
+    }
+
+    /** Whether any call has been here this long. */
+    boolean hasWaited(int ticks) {
+        Attempt oldest = unanswered.isEmpty()
+                ? unsent.peek()
+                : unanswered.values().iterator().next();
+        return oldest != null && route.loop.ticks() - oldest.startTick >= ticks;
+    }
+
+    /** The calls of this kind that have waited here for longer than {@code patienceTicks} allows them. */
+    List<Call<?>> overdue(Call.Kind kind, ToIntFunction<Call<?>> patienceTicks) {
+        if (underWay[kind.ordinal()] == 0) return List.of();
+        long now = route.loop.ticks();
+        return Stream.concat(unanswered.values().stream(), unsent.stream())
+                .filter(attempt -> attempt.call.kind == kind && attempt.isCurrent())
+                .filter(attempt -> now - attempt.startTick >= patienceTicks.applyAsInt(attempt.call))
+                .<Call<?>>map(attempt -> attempt.call)
+                .toList();
+    }
+
+    void end(String why) {
+        if (ended) return;
+        ended = true;
+        stream.cancel(why, null);
+        node.exchangeEnded();
+        List<Attempt> lost = new ArrayList<>(unanswered.values());
+        lost.addAll(unsent);
+        unanswered.clear();
+        unsent.clear();
+        for (Attempt attempt : lost) {
+            if (!attempt.isCurrent()) continue;
+            attempt.call.setBack(node.address + ": " + why);
+            route.attemptFailed(attempt.call, node);
+        }
+    }
+
+    private void flushSoon() {
+        if (!flushDue) flushDue = route.loop.later(flush);
+    }
+
+    /** Nothing is handed to gRPC before it can be written, so a call that is still here has certainly not arrived. */
+    private void flush() {
+        flushDue = false;
+        while (!ended && (pingDue || !unsent.isEmpty()) && stream.isReady()) {
+            Wire.Requests.Builder message = Wire.Requests.newBuilder();
+            if (pingDue) pingDue = false;
+            else if (!fill(message)) return;
+            UUID history = route.history();
+            if (!pinned && history != null) message.setHistory(history.toString());
+            pinned = history != null;
+            sentUnpinned |= !pinned;
+            stream.sendMessage(message.build());
+        }
+    }
+
+    private boolean fill(Wire.Requests.Builder message) {
+        long nowNanos = System.nanoTime();
+        for (int bytes = 0; bytes < MESSAGE_BYTES && !unsent.isEmpty(); ) {
+            Attempt attempt = unsent.remove();
+            Call<?> call = attempt.call;
+            if (!attempt.isCurrent()) {
+                underWay[call.kind.ordinal()]--;
+                continue;
+            }
+            Wire.Request.Builder builder = Wire.Request.newBuilder()
+                    .setId(++lastId)
+                    .setTimeoutMillis(timeoutMillis(call.deadlineNanos - nowNanos));
+            call.writeTo(builder);
+            Wire.Request request = builder.build();
+            bytes += request.getSerializedSize();
+            message.addRequests(request);
+            unanswered.put(lastId, attempt);
+            call.sent();
+        }
+        return message.getRequestsCount() > 0;
+    }
+
+    /** A little short of the deadline, so that an answer which the node holds until the last moment still counts. */
+    private static int timeoutMillis(long nanosLeft) {
+        long millis = Math.min(TimeUnit.NANOSECONDS.toMillis(nanosLeft), Integer.MAX_VALUE);
+        return (int) Math.max(1, millis - Math.min(millis / 10, REPLY_MARGIN_MILLIS));
+    }
+
+    private void receive(Wire.Replies replies) {
+        if (ended) return;
+        silentTicks = 0;
+        node.answered();
+        if (replies.hasPong()) awaitingPong = false;
+        if (!replies.getHistory().isEmpty()) foreign = !route.acceptHistory(replies.getHistory());
+        if (foreign && sentUnpinned) {
+            end("it answers from another history");
+            return;
+        }
+        route.heard(node, replies, foreign);
+        for (int i = 0; i < replies.getRepliesCount(); i++) {
+            Wire.Reply reply = replies.getReplies(i);
+            Attempt attempt = unanswered.remove(reply.getId());
+            if (attempt == null) continue;
+            underWay[attempt.call.kind.ordinal()]--;
+            stalledTicks[attempt.call.kind.ordinal()] = 0;
+            if (!route.settle(attempt.call, reply) && attempt.isCurrent()) route.attemptFailed(attempt.call, node);
+        }
+    }
+
+    @Override
+    public void onMessage(Wire.Replies replies) {
+        route.loop.run(() -> receive(replies));
+    }
+
+    @Override
+    public void onReady() {
+        route.loop.run(this::flushSoon);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+        route.loop.later(() -> end(Failures.describe(status)));
+    }
+}

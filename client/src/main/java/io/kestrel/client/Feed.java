@@ -1,0 +1,209 @@
+package io.kestrel.client;
+
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.kestrel.model.InvalidRequestException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream from a node that is taken one message at a time. It asks for only a few ahead, so a slow taker slows only its
+ * own stream. If the node fails or goes silent, it carries on from the last message on another.
+ *
+ * @param <W> a message on the wire
+ * @param <T> a message in the model
+ */
+final class Feed<W, T> {
+    private static final int AHEAD = 2;
+    private static final int SHUN_TICKS = Loop.ticksIn(2_000);
+    private static final int LONGEST_PAUSE_TICKS = Loop.ticksIn(500);
+
+    /** What is being streamed, and how far it has come. */
+    interface Source<W, T> {
+        ClientCall<?, W> open(Node node, ClientCall.Listener<W> listener);
+
+        /** Empty if the message does not name it. */
+        String history(W message);
+
+        /** Also moves the point from which the next {@code open} starts. */
+        T decode(W message);
+
+        /** False if the last message shows that its node, though alive, is being left behind. */
+        boolean keepsUp();
+
+        /** Whether the node ending the stream means that everything was delivered. */
+        boolean isFinite();
+    }
+
+    private final Route route;
+    private final Source<W, T> source;
+    private final int patienceTicks;
+    private final @Nullable Duration giveUpAfter;
+    private final Queue<T> arrived = new ArrayDeque<>();
+    private final Queue<CompletableFuture<Optional<T>>> takers = new ArrayDeque<>();
+    private @Nullable Leg leg;
+    private @Nullable RuntimeException failure;
+    private boolean finished;
+    private int failuresInARow;
+    private long failingSinceNanos;
+    private long resumeAtTick;
+
+    /** @param giveUpAfter how long to keep trying while no node serves it; null for ever */
+    Feed(Route route, Source<W, T> source, int patienceTicks, @Nullable Duration giveUpAfter) {
+        this.route = route;
+        this.source = source;
+        this.patienceTicks = patienceTicks;
+        this.giveUpAfter = giveUpAfter;
+        route.loop.later(this::begin);
+    }
+
+    /** Empty once a finite stream is over. */
+    CompletableFuture<Optional<T>> take() {
+        CompletableFuture<Optional<T>> taker = new CompletableFuture<>();
+        take(taker);
+        return taker;
+    }
+
+    /** Completes {@code taker} on the loop, and never before this returns to a caller on the loop. */
+    void take(CompletableFuture<Optional<T>> taker) {
+        boolean accepted = route.loop.later(() -> {
+            takers.add(taker);
+            hand();
+        });
+        if (!accepted) taker.completeExceptionally(new CancellationException(Route.CLOSED));
+    }
+
+    void close() {
+        route.loop.later(() -> {
+            arrived.clear();
+            end(new CancellationException("the stream was closed"));
+        });
+    }
+
+    void tick() {
+        if (finished) return;
+        if (leg == null) {
+            if (route.loop.ticks() >= resumeAtTick) connect();
+        } else if (arrived.size() < AHEAD && ++leg.quietTicks > (long) patienceTicks << Math.min(failuresInARow, 3)) {
+            lose(leg.node, Failures.unavailable(leg.node.address + " has gone silent or fallen behind"));
+        }
+    }
+
+    private void begin() {
+        if (route.isClosed()) {
+            end(new CancellationException(Route.CLOSED));
+            return;
+        }
+        route.feeds.add(this);
+        connect();
+    }
+
+    private void connect() {
+        Node node = route.nodeForFeed();
+        if (node == null) {
+            pauseOrEnd(Failures.unavailable("no node can be reached"));
+            return;
+        }
+        Leg next = new Leg(node);
+        leg = next;
+        next.call = source.open(node, next);
+        next.request(AHEAD - arrived.size());
+    }
+
+    private void receive(Leg from, W message) {
+        String history = source.history(message);
+        if (!history.isEmpty() && !route.acceptHistory(history)) {
+            lose(from.node, Failures.unavailable(from.node.address + " answers from another history"));
+            return;
+        }
+        from.node.answered();
+        arrived.add(source.decode(message));
+        if (source.keepsUp()) {
+            from.quietTicks = 0;
+            failuresInARow = 0;
+        }
+        hand();
+    }
+
+    private void hand() {
+        while (!takers.isEmpty() && (finished || !arrived.isEmpty())) {
+            CompletableFuture<Optional<T>> taker = takers.remove();
+            T next = arrived.poll();
+            if (next != null && leg != null) leg.request(1);
+            if (next == null && failure != null) taker.completeExceptionally(failure);
+            else taker.complete(Optional.ofNullable(next));
+        }
+    }
+
+    private void lose(Node node, RuntimeException why) {
+        dropLeg();
+        node.shun(SHUN_TICKS);
+        pauseOrEnd(why);
+    }
+
+    private void pauseOrEnd(RuntimeException why) {
+        long nowNanos = System.nanoTime();
+        if (failuresInARow++ == 0) failingSinceNanos = nowNanos;
+        boolean outOfTime = giveUpAfter != null && nowNanos - failingSinceNanos > giveUpAfter.toNanos();
+        if (why instanceof InvalidRequestException || outOfTime || !route.resumesFeeds()) {
+            end(why);
+            return;
+        }
+        int pauseTicks = Math.min(1 << Math.min(failuresInARow, 10), LONGEST_PAUSE_TICKS);
+        resumeAtTick = route.loop.ticks() + ThreadLocalRandom.current().nextInt(pauseTicks);
+    }
+
+    private void end(@Nullable RuntimeException why) {
+        if (!finished || why instanceof CancellationException) failure = why;
+        finished = true;
+        dropLeg();
+        route.feeds.remove(this);
+        hand();
+    }
+
+    private void dropLeg() {
+        if (leg != null && leg.call != null) leg.call.cancel("no longer wanted", null);
+        leg = null;
+    }
+
+    /** The part of the stream that one node serves. Whatever it says once it has been dropped is ignored. */
+    private final class Leg extends ClientCall.Listener<W> {
+        final Node node;
+
+        @Nullable
+        ClientCall<?, W> call;
+
+        int quietTicks;
+
+        Leg(Node node) {
+            this.node = node;
+        }
+
+        void request(int messages) {
+            if (call != null && messages > 0) call.request(messages);
+        }
+
+        @Override
+        public void onMessage(W message) {
+            route.loop.later(() -> {
+                if (equals(leg)) receive(this, message);
+            });
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            route.loop.later(() -> {
+                if (!equals(leg)) return;
+                if (status.isOk() && source.isFinite()) end(null);
+                else lose(node, Failures.of(node, status, trailers));
+            });
+        }
+    }
+}

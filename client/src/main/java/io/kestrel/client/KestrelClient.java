@@ -1,0 +1,185 @@
+package io.kestrel.client;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a Kestrel cluster, through any of its nodes. It is safe to share between threads, and one is enough for
+ * a process.
+ *
+ * <p>Every call is retried, on other nodes if need be, until the client's timeout. Reads never go back: each reaches at
+ * least what this client has already written or seen. A read that gets no answer throws {@link UnavailableException},
+ * and a bad one {@link InvalidRequestException}.
+ */
+public final class KestrelClient implements AutoCloseable {
+    private final ClusterRoute route;
+    private final @Nullable ClientRuntime ownRuntime;
+    private final Duration timeout;
+    private final AsyncClient async;
+
+    private KestrelClient(ClusterRoute route, @Nullable ClientRuntime ownRuntime, Duration timeout) {
+        this.route = route;
+        this.ownRuntime = ownRuntime;
+        this.timeout = timeout;
+        this.async = new AsyncClient(route, timeout);
+    }
+
+    /** Takes the {@code host:port} of one or more nodes, and finds the rest. Connects in the background. */
+    public static KestrelClient connect(String... addresses) {
+        return builder(List.of(addresses)).build();
+    }
+
+    public static Builder builder(List<String> addresses) {
+        return new Builder(addresses);
+    }
+
+    /** Refused means that no attempt was applied, and Unknown that the timeout passed with one still in doubt. */
+    public AppendResult append(Append append) {
+        return Loop.await(async.append(append));
+    }
+
+    /** One answer for each member. */
+    public List<AppendResult> append(Group group) {
+        return Loop.await(async.append(group));
+    }
+
+    /** Reads what the decision needs, runs its rule, and appends on the condition that nothing relevant has changed. */
+    public <R> Outcome<R> decide(Decision<R> decision) {
+        return Loop.await(async.decide(decision));
+    }
+
+    /** Returns each selection whole, up to its own limit. For more events than fit in memory, {@link #scan} them. */
+    public ReadResult read(Read read) {
+        return Loop.await(async.read(read));
+    }
+
+    public Scan scan(Selection selection, Consistency consistency) {
+        return new Scan(route, selection, consistency, timeout);
+    }
+
+    /** A fresh count. */
+    public long count(Query query) {
+        return Loop.await(async.count(query));
+    }
+
+    /** Whether, and where, an append with this key has committed. */
+    public KeyLookup lookUp(String key) {
+        return Loop.await(async.lookUp(key));
+    }
+
+    public KeyLookup lookUp(String key, Consistency consistency) {
+        return Loop.await(async.lookUp(key, consistency));
+    }
+
+    /** Follows the log until it is closed, moving to another node whenever its own fails. */
+    public Subscription subscribe(Query query, Position after) {
+        return async.subscribe(query, after);
+    }
+
+    /** The status of the first node to answer, trying the addresses in the order given. */
+    public NodeStatus status() {
+        return Loop.await(async.status());
+    }
+
+    public Admin admin() {
+        return new Admin(route, timeout);
+    }
+
+    /** The furthest position this client has written or seen. Another can read {@code atLeast} it. */
+    public Position lastSeen() {
+        return async.lastSeen();
+    }
+
+    /** The history that this client is pinned to, once a node has answered. Keep it with any position that you store. */
+    public Optional<UUID> history() {
+        return Optional.ofNullable(route.history());
+    }
+
+    public ClientStats stats() {
+        return async.stats();
+    }
+
+    public AsyncClient async() {
+        return async;
+    }
+
+    /** The same client, and the same connections, with another timeout for each call. */
+    public KestrelClient withTimeout(Duration newTimeout) {
+        return new KestrelClient(route, ownRuntime, newTimeout);
+    }
+
+    /** Calls under way end as if their time had run out. */
+    @Override
+    public void close() {
+        route.close();
+        if (ownRuntime != null) ownRuntime.close();
+    }
+
+    public static final class Builder {
+        private final List<String> addresses;
+        private Duration timeout = Duration.ofSeconds(10);
+        private ChannelCredentials credentials = InsecureChannelCredentials.create();
+        private int mostCalls = 100_000;
+        private @Nullable ClientRuntime runtime;
+        private @Nullable UUID history;
+
+        private Builder(List<String> addresses) {
+            if (addresses.isEmpty()) throw new IllegalArgumentException("give the host:port of at least one node");
+            this.addresses = addresses.stream().map(Node::requireAddress).toList();
+        }
+
+        /** How long a call may take, retries included. The default is 10 seconds. */
+        public Builder timeout(Duration eachCall) {
+            timeout = eachCall;
+            return this;
+        }
+
+        /** Shares threads with other clients. Without it, the client starts one of its own. */
+        public Builder runtime(ClientRuntime shared) {
+            runtime = shared;
+            return this;
+        }
+
+        /** Accepts only this history, to which stored positions belong. Without it, the first one heard is pinned. */
+        public Builder history(UUID id) {
+            history = id;
+            return this;
+        }
+
+        public Builder credentials(ChannelCredentials transport) {
+            credentials = transport;
+            return this;
+        }
+
+        /** How many calls may be under way before further ones are refused. The default is 100,000. */
+        public Builder mostCalls(int most) {
+            mostCalls = most;
+            return this;
+        }
+
+        public KestrelClient build() {
+            ClientRuntime threads = runtime != null ? runtime : ClientRuntime.start(1);
+            ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, credentials, history, mostCalls);
+            route.start();
+            return new KestrelClient(route, runtime == null ? threads : null, timeout);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.kestrel.client;
+
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.protocol.Wire;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that a client knows of, and which of them to use. */
+final class Members {
+    private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
+    private static final int INCOMPLETE_REFRESH_TICKS = Loop.ticksIn(500);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Route route;
+    private final List<String> seeds;
+    private final Map<String, Node> nodes = new LinkedHashMap<>();
+    private @Nullable Node leader;
+    private @Nullable Node reader;
+    private long term;
+    private long refreshAtTick;
+    private int probes;
+
+    Members(Route route, List<String> seeds) {
+        this.route = route;
+        this.seeds = seeds;
+        seeds.forEach(this::at);
+    }
+
+    Collection<Node> all() {
+        return nodes.values();
+    }
+
+    Node at(String address) {
+        return nodes.computeIfAbsent(address, added -> new Node(added, route));
+    }
+
+    @Nullable
+    Node leader() {
+        return leader;
+    }
+
+    /** The leader saves a hop, but any node will pass an append on. */
+    @Nullable
+    Node forAppends() {
+        return leader != null && leader.isResponsive() ? leader : forReads();
+    }
+
+    /** Stays with one node while it serves well, so that calls share messages. Clients spread by choosing at random. */
+    @Nullable
+    Node forReads() {
+        if (reader == null || !reader.isResponsive()) reader = choose();
+        return reader;
+    }
+
+    void reconsiderReader() {
+        reader = null;
+    }
+
+    /** One of the most promising nodes, or null if all are resting. */
+    @Nullable
+    Node choose() {
+        Node chosen = null;
+        int best = 0;
+        int equals = 0;
+        for (Node node : nodes.values()) {
+            int promise = promise(node);
+            if (promise > best) {
+                best = promise;
+                equals = 0;
+            }
+            if (promise > 0 && promise == best && ThreadLocalRandom.current().nextInt(++equals) == 0) chosen = node;
+        }
+        return chosen;
+    }
+
+    private int promise(Node node) {
+        if (node.isDown()) return 0;
+        return 1
+                + (node.isResponsive() ? 8 : 0)
+                + (node.isShunned() ? 0 : 4)
+                + (node.member ? 2 : 0)
+                + (node.equals(leader) ? 0 : 1);
+    }
+
+    /**
+     * Only a node's own word makes it the leader, and only in the latest term heard of, so stale hearsay cannot send us
+     * back. Returns true if the leader is a new one.
+     */
+    boolean learn(Node node, Wire.Replies replies) {
+        if (replies.hasLeader()) {
+            if (node.equals(leader)) leader = null;
+            String address = replies.getLeader().getGrpcAddress();
+            if (!address.isEmpty() && (leader == null || !leader.address.equals(address))) ping(at(address));
+        }
+        if (!replies.hasPong()) return false;
+        Wire.Pong pong = replies.getPong();
+        if (!pong.getReady()) node.shun(INCOMPLETE_REFRESH_TICKS);
+        if (!pong.getIsLeader() || !pong.getReady()) {
+            if (node.equals(leader)) leader = null;
+            return false;
+        }
+        if (pong.getTerm() < term) return false;
+        boolean isNew = pong.getTerm() > term;
+        if (node.equals(reader) && !node.equals(leader)) reconsiderReader();
+        leader = node;
+        term = pong.getTerm();
+        return isNew;
+    }
+
+    /** Asks the next voter in turn who leads. A frozen or cut-off leader will not tell us that it has been replaced. */
+    void probe() {
+        List<Node> voters = nodes.values().stream()
+                .filter(node -> node.voter && !node.equals(leader) && node.isResponsive())
+                .toList();
+        if (!voters.isEmpty()) ping(voters.get(Math.floorMod(probes++, voters.size())));
+    }
+
+    void refreshIfDue() {
+        if (route.loop.ticks() < refreshAtTick) return;
+        refreshIn(INCOMPLETE_REFRESH_TICKS);
+        Node source = forReads();
+        if (source == null) return;
+        ping(source);
+        Unary.status(route, source, STATUS_TIMEOUT).thenAccept(this::adopt);
+    }
+
+    private void adopt(NodeStatus status) {
+        if (route.isClosed()
+                || status.history() == null
+                || !route.acceptHistory(status.history().toString())) return;
+        Set<String> listed = new HashSet<>();
+        for (Member member : status.members()) {
+            if (member.grpcAddress().isEmpty()) continue;
+            listed.add(member.grpcAddress());
+            at(member.grpcAddress()).voter = member.voter();
+        }
+        for (Node node : nodes.values()) node.member |= listed.contains(node.address);
+        if (!status.ready()
+                || listed.isEmpty()
+                || listed.size() < status.members().size()) return;
+
+        for (Node node : List.copyOf(nodes.values())) {
+            node.member = listed.contains(node.address);
+            if (node.member || seeds.contains(node.address) || node.equals(leader) || !node.isShunned()) continue;
+            nodes.remove(node.address);
+            node.close("it has left the cluster");
+        }
+        refreshIn(REFRESH_TICKS);
+        // Choosing again gives a node that has returned, or joined, its share of the reads.
+        reader = choose();
+        if (reader != null) ping(reader);
+    }
+
+    private void refreshIn(int ticks) {
+        refreshAtTick = route.loop.ticks() + ticks + ThreadLocalRandom.current().nextInt(ticks / 2);
+    }
+
+    private static void ping(Node node) {
+        if (!node.isDown()) node.exchange().ping();
+    }
+}

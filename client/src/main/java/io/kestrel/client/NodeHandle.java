@@ -1,0 +1,90 @@
+package io.kestrel.client;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node, one attempt: no retries, no last-seen position and no pinned history. It shows exactly what that node says,
+ * for tests and tools. An append that never left this process is Refused; one that did and got no answer is Unknown.
+ */
+public final class NodeHandle implements AutoCloseable {
+    private final String address;
+    private final Route route;
+
+    private NodeHandle(String address, Route route) {
+        this.address = address;
+        this.route = route;
+    }
+
+    public static NodeHandle open(ClientRuntime runtime, String address) {
+        return open(runtime, address, InsecureChannelCredentials.create());
+    }
+
+    /** Connects when first used, and again after any failure. */
+    public static NodeHandle open(ClientRuntime runtime, String address, ChannelCredentials credentials) {
+        Route route = new SingleRoute(runtime.nextLoop(), Node.requireAddress(address), credentials);
+        route.start();
+        return new NodeHandle(address, route);
+    }
+
+    public String address() {
+        return address;
+    }
+
+    public CompletableFuture<AppendResult> append(Append append, Duration timeout) {
+        return append(Group.of(append), timeout).thenApply(answers -> answers.get(0));
+    }
+
+    public CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
+        return route.append(group, deadlineNanos(timeout));
+    }
+
+    /** The node's one answer, which it may cut short for its size. */
+    public CompletableFuture<ReadResult> read(Read read, Duration timeout) {
+        return route.read(read, deadlineNanos(timeout));
+    }
+
+    public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Duration timeout) {
+        return route.lookUp(key, consistency, deadlineNanos(timeout));
+    }
+
+    public Scan scan(Selection selection, Consistency consistency) {
+        return new Scan(route, selection, consistency, Duration.ZERO);
+    }
+
+    /** Fails with an {@link UnavailableException} where a client's would move to another node. */
+    public Subscription subscribe(Query query, Position after) {
+        return new Subscription(route, query, after);
+    }
+
+    public CompletableFuture<NodeStatus> status(Duration timeout) {
+        return admin(timeout).status();
+    }
+
+    public Admin admin(Duration timeout) {
+        return new Admin(route, timeout);
+    }
+
+    @Override
+    public void close() {
+        route.close();
+    }
+
+    private static long deadlineNanos(Duration timeout) {
+        return System.nanoTime() + timeout.toNanos();
+    }
+}

@@ -1,0 +1,78 @@
+package io.kestrel.client;
+
+import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */
+final class ReadCall<T> extends Call<T> {
+    private final Consumer<Wire.Request.Builder> request;
+    private final Function<Wire.Reply, T> decoder;
+    private final ToLongFunction<T> head;
+
+    private ReadCall(
+            long deadlineNanos,
+            Consumer<Wire.Request.Builder> request,
+            Function<Wire.Reply, T> decoder,
+            ToLongFunction<T> head) {
+        super(Kind.READ, deadlineNanos);
+        this.request = request;
+        this.decoder = decoder;
+        this.head = head;
+    }
+
+    static ReadCall<ReadResult> of(Read read, long deadlineNanos) {
+        Limits.validate(read);
+        Wire.Read wire = ToWire.read(read);
+        return new ReadCall<>(
+                deadlineNanos,
+                request -> request.setRead(wire),
+                reply -> FromWire.readResult(reply.getRead()),
+                result -> result.head().value());
+    }
+
+    static ReadCall<KeyLookup> of(String key, Consistency consistency, long deadlineNanos) {
+        Limits.validateKey(key);
+        Wire.LookUp wire = ToWire.lookUp(key, consistency);
+        return new ReadCall<>(
+                deadlineNanos,
+                request -> request.setLookUp(wire),
+                reply -> FromWire.keyLookup(reply.getLookUp()),
+                found -> found.head().value());
+    }
+
+    @Override
+    void writeTo(Wire.Request.Builder builder) {
+        request.accept(builder);
+    }
+
+    @Override
+    @Nullable
+    T interpret(Wire.Reply reply) {
+        if (reply.hasInvalid()) throw new InvalidRequestException(FromWire.invalid(reply.getInvalid()));
+        if (reply.hasRead() || reply.hasLookUp()) return decoder.apply(reply);
+        setback = FromWire.refused(reply.getRefused());
+        return null;
+    }
+
+    @Override
+    long reach(T value) {
+        return head.applyAsLong(value);
+    }
+
+    @Override
+    void giveUp() {
+        answer.completeExceptionally(new UnavailableException(setback.reason(), setback.retryAfter()));
+    }
+}

@@ -1,0 +1,127 @@
+package io.kestrel.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A read of any length, as of one head, fetched as it is consumed. It can be iterated once, and blocks. */
+public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
+    private static final int PATIENCE_TICKS = Loop.ticksIn(3_000);
+    private static final int SINGLE_NODE_PATIENCE_TICKS = Loop.ticksIn(60_000);
+
+    private final Feed<Wire.Page, Matches> feed;
+    private final Position head;
+    private Matches page;
+    private int index;
+
+    /** Waits for the first page, which fixes the head. */
+    Scan(Route route, Selection selection, Consistency consistency, Duration timeout) {
+        Limits.validate(selection.query());
+        if (selection.mode() == Selection.Mode.COUNT)
+            throw new IllegalArgumentException("a count is read, not scanned");
+        Source source = new Source(route, selection, route.notGoingBack(consistency));
+        feed = new Feed<>(route, source, route.resumesFeeds() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS, timeout);
+        page = Loop.await(feed.take()).orElseThrow();
+        head = Objects.requireNonNull(source.head);
+    }
+
+    public Position head() {
+        return head;
+    }
+
+    /** Once every event has been taken: whether the selection's limit left some out, so that the head is no safe {@code after}. */
+    public boolean truncated() {
+        return page.truncated();
+    }
+
+    @Override
+    public Iterator<StoredEvent> iterator() {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                while (index == page.events().size()) {
+                    Optional<Matches> next = Loop.await(feed.take());
+                    if (next.isEmpty()) return false;
+                    page = next.get();
+                    index = 0;
+                }
+                return true;
+            }
+
+            @Override
+            public StoredEvent next() {
+                if (!hasNext()) throw new NoSuchElementException();
+                return page.events().get(index++);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        feed.close();
+    }
+
+    private static final class Source implements Feed.Source<Wire.Page, Matches> {
+        private final Route route;
+        private Selection rest;
+        private Consistency consistency;
+        private volatile @Nullable Position head;
+
+        Source(Route route, Selection selection, Consistency consistency) {
+            this.route = route;
+            this.rest = selection;
+            this.consistency = consistency;
+        }
+
+        @Override
+        public ClientCall<?, Wire.Page> open(Node node, ClientCall.Listener<Wire.Page> listener) {
+            return Unary.start(
+                    node,
+                    StoreGrpc.getScanMethod(),
+                    CallOptions.DEFAULT,
+                    ToWire.scan(rest, consistency, route.history()),
+                    listener);
+        }
+
+        @Override
+        public String history(Wire.Page message) {
+            return message.getHistory();
+        }
+
+        @Override
+        public Matches decode(Wire.Page message) {
+            Position fixed = Objects.requireNonNullElse(head, Position.of(message.getHead()));
+            head = fixed;
+            route.see(fixed.value());
+            Matches matches = FromWire.matches(message.getMatches());
+            rest = WholeReads.rest(rest, matches.events(), fixed);
+            consistency = Consistency.atLeast(fixed);
+            return matches;
+        }
+
+        @Override
+        public boolean keepsUp() {
+            return true;
+        }
+
+        @Override
+        public boolean isFinite() {
+            return true;
+        }
+    }
+}

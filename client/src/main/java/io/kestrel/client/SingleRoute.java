@@ -1,0 +1,52 @@
+package io.kestrel.client;
+
+import io.grpc.ChannelCredentials;
+import java.util.Collection;
+import java.util.List;
+
+/** One node and one attempt. */
+final class SingleRoute extends Route {
+    private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(30_000);
+
+    private final Node node;
+
+    SingleRoute(Loop loop, String address, ChannelCredentials credentials) {
+        super(loop, credentials, Integer.MAX_VALUE);
+        this.node = new Node(address, this);
+    }
+
+    @Override
+    void dispatch(Call<?> call) {
+        node.exchange().send(call);
+    }
+
+    @Override
+    void attemptFailed(Call<?> call, Node failed) {
+        giveUp(call);
+    }
+
+    @Override
+    Collection<Node> nodes() {
+        return List.of(node);
+    }
+
+    @Override
+    Node nodeForFeed() {
+        return node;
+    }
+
+    @Override
+    boolean resumesFeeds() {
+        return false;
+    }
+
+    @Override
+    void tick(long nowNanos) {
+        Exchange exchange = node.openExchange();
+        if (exchange != null) {
+            exchange.tick();
+            if (exchange.silentTicks() >= RECONNECT_AFTER_TICKS) exchange.end("it has gone silent");
+        }
+        super.tick(nowNanos);
+    }
+}

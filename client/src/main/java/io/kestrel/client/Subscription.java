@@ -1,0 +1,123 @@
+package io.kestrel.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * History and then live events, in order, with no gap and no duplicate. Nothing is fetched much before it is asked for.
+ * Once it is closed, by itself or with its client, waiting for more throws a {@link CancellationException}.
+ */
+public final class Subscription implements AutoCloseable {
+    /** Nodes report progress twice a second. */
+    private static final int PATIENCE_TICKS = Loop.ticksIn(1_200);
+
+    private static final int SINGLE_NODE_PATIENCE_TICKS = Loop.ticksIn(30_000);
+
+    private final Feed<Wire.Delivery, Delivery> feed;
+
+    Subscription(Route route, Query query, Position after) {
+        Limits.validate(query);
+        feed = new Feed<>(
+                route,
+                new Source(route, query, after),
+                route.resumesFeeds() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS,
+                null);
+    }
+
+    /** Blocks for the next delivery, which may hold no events and only report progress. */
+    public Delivery next() {
+        return Loop.await(nextAsync());
+    }
+
+    public CompletableFuture<Delivery> nextAsync() {
+        return feed.take().thenApply(Optional::orElseThrow);
+    }
+
+    /**
+     * Hands every delivery to {@code consumer} on the client's event loop, so it must not block. The future completes
+     * when the subscription is closed, and fails if the subscription or the consumer does.
+     */
+    public CompletableFuture<Void> forEach(Consumer<Delivery> consumer) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        pump(consumer, done);
+        return done;
+    }
+
+    private void pump(Consumer<Delivery> consumer, CompletableFuture<Void> done) {
+        CompletableFuture<Optional<Delivery>> next = new CompletableFuture<>();
+        next.thenAccept(delivery -> consumer.accept(delivery.orElseThrow())).whenComplete((nothing, failure) -> {
+            if (failure == null) {
+                pump(consumer, done);
+                return;
+            }
+            close();
+            if (failure.getCause() instanceof CancellationException) done.complete(null);
+            else done.completeExceptionally(failure);
+        });
+        feed.take(next);
+    }
+
+    @Override
+    public void close() {
+        feed.close();
+    }
+
+    private static final class Source implements Feed.Source<Wire.Delivery, Delivery> {
+        private final Route route;
+        private final Query query;
+        private Position through;
+        private boolean advanced;
+
+        Source(Route route, Query query, Position after) {
+            this.route = route;
+            this.query = query;
+            this.through = after;
+        }
+
+        @Override
+        public ClientCall<?, Wire.Delivery> open(Node node, ClientCall.Listener<Wire.Delivery> listener) {
+            return Unary.start(
+                    node,
+                    StoreGrpc.getSubscribeMethod(),
+                    CallOptions.DEFAULT,
+                    ToWire.subscribe(query, through, route.history()),
+                    listener);
+        }
+
+        @Override
+        public String history(Wire.Delivery message) {
+            return message.getHistory();
+        }
+
+        @Override
+        public Delivery decode(Wire.Delivery message) {
+            Delivery delivery = FromWire.delivery(message);
+            advanced = delivery.through().isAfter(through);
+            if (advanced) through = delivery.through();
+            route.see(delivery.through().value());
+            return delivery;
+        }
+
+        @Override
+        public boolean keepsUp() {
+            return advanced || through.value() >= route.lastSeen();
+        }
+
+        @Override
+        public boolean isFinite() {
+            return false;
+        }
+    }
+}

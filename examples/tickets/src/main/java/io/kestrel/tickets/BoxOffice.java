@@ -1,0 +1,91 @@
+package io.kestrel.tickets;
+
+import io.kestrel.client.AsyncClient;
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Fact;
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.client.decision.Verdict;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Keys;
+import io.kestrel.model.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Sells tickets under three rules: a seat has one holder, a fan has few tickets, and a promo code has limited uses. */
+public final class BoxOffice {
+    private final AsyncClient client;
+    private final Rules rules;
+
+    public BoxOffice(AsyncClient client, Rules rules) {
+        this.client = client;
+        this.rules = rules;
+    }
+
+    /** Takes the seats until they are paid for or released. */
+    public CompletableFuture<Outcome<Refusal>> hold(Order order) {
+        return client.decide(take(order, TicketEvents.held(order)));
+    }
+
+    /** Takes the seats and the payment in one step. */
+    public CompletableFuture<Outcome<Refusal>> sell(Order order) {
+        return client.decide(take(order, TicketEvents.sold(order)));
+    }
+
+    /** Conflicts if the hold has already been paid for or released. */
+    public CompletableFuture<AppendResult> pay(Booking hold) {
+        return nextStep(hold, TicketEvents.paid(hold.order()));
+    }
+
+    /** Conflicts if the hold has already been paid for or released. */
+    public CompletableFuture<AppendResult> release(Booking hold) {
+        return nextStep(hold, TicketEvents.released(hold.order()));
+    }
+
+    /** Takes the booking at its payment or sale. Conflicts if it has already been refunded. */
+    public CompletableFuture<AppendResult> refund(Booking purchase) {
+        return nextStep(purchase, TicketEvents.refunded(purchase.order()));
+    }
+
+    /** No rule depends on it, so it has no condition. */
+    public CompletableFuture<AppendResult> activity(String fan, String show, Data data) {
+        return client.append(Append.of(TicketEvents.activity(fan, show, data)));
+    }
+
+    /** The three rules. What they read is the same size however long a seat's or a fan's history is. */
+    private Decision<Refusal> take(Order order, List<Event> events) {
+        List<Fact<Boolean>> free = new ArrayList<>();
+        for (String seat : order.seats()) {
+            free.add(Fact.latest(TicketEvents.ofSeat(order.show(), seat))
+                    .map(latest -> latest.map(TicketEvents::freesSeat).orElse(true)));
+        }
+        Decision<Refusal> decision = Decision.given(free)
+                .<Refusal>then(facts ->
+                        free.stream().allMatch(facts::get) ? Verdict.append(events) : Verdict.no(Refusal.SEAT_TAKEN))
+                .within(TicketEvents.ticketsOf(order.fan(), rules), Refusal.FAN_LIMIT);
+        if (order.promo() != null)
+            decision = decision.within(TicketEvents.usesOf(order.promo(), rules), Refusal.PROMO_USED_UP);
+        return order.key() == null ? decision : decision.withKey(order.key());
+    }
+
+    /**
+     * While a booking has its seats, the next event on them can only be its own next step. So "nothing since" lets that
+     * step happen once, which the limits rely on, and needs no read.
+     */
+    private CompletableFuture<AppendResult> nextStep(Booking booking, List<Event> events) {
+        Order order = booking.order();
+        List<Query.Item> seats = new ArrayList<>();
+        for (String seat : order.seats())
+            seats.addAll(TicketEvents.ofSeat(order.show(), seat).items());
+        String key = order.key() == null
+                ? Keys.next()
+                : order.key() + '/' + events.get(0).type();
+        return client.append(
+                new Append(events, Condition.of(Clause.noneAfter(new Query(seats), booking.at())), key, false));
+    }
+}

@@ -1,0 +1,106 @@
+package io.kestrel.tickets;
+
+import io.kestrel.client.decision.Limit;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The events of ticketing and the questions asked of them. Every step of an order is one event for each seat. */
+public final class TicketEvents {
+    public static final String HELD = "SeatHeld";
+    public static final String PAID = "SeatPaid";
+    /** Held and paid in one step. */
+    public static final String SOLD = "SeatSold";
+
+    public static final String RELEASED = "SeatReleased";
+    public static final String REFUNDED = "SeatRefunded";
+    public static final String ACTIVITY = "ShowViewed";
+
+    static final String SEAT = "seat:";
+    static final String FAN = "fan:";
+    static final String SHOW = "show:";
+    static final String PROMO = "promo:";
+
+    private static final List<String> TAKING = List.of(HELD, SOLD);
+    private static final List<String> RETURNING = List.of(RELEASED, REFUNDED);
+
+    private TicketEvents() {}
+
+    public static List<Event> held(Order order) {
+        return forEachSeat(HELD, order);
+    }
+
+    public static List<Event> paid(Order order) {
+        return forEachSeat(PAID, order);
+    }
+
+    public static List<Event> sold(Order order) {
+        return forEachSeat(SOLD, order);
+    }
+
+    public static List<Event> released(Order order) {
+        return forEachSeat(RELEASED, order);
+    }
+
+    public static List<Event> refunded(Order order) {
+        return forEachSeat(REFUNDED, order);
+    }
+
+    public static Event activity(String fan, String show, Data data) {
+        return Event.of(ACTIVITY, List.of(FAN + fan, SHOW + show, "channel:web"), data);
+    }
+
+    public static Query ofShow(String show) {
+        return Query.tagged(SHOW + show);
+    }
+
+    public static Query ofSeat(String show, String seat) {
+        return Query.tagged(seatTag(show, seat));
+    }
+
+    public static Limit ticketsOf(String fan, Rules rules) {
+        return limit(rules.ticketsPerFan(), FAN + fan);
+    }
+
+    public static Limit usesOf(String promo, Rules rules) {
+        Limit limit = limit(rules.usesPerPromo(), PROMO + promo);
+        return rules.plainPromo() ? limit.withPlainCondition() : limit;
+    }
+
+    static boolean freesSeat(Event event) {
+        return RETURNING.contains(event.type());
+    }
+
+    static String seatTag(String show, String seat) {
+        return SEAT + show + '/' + seat;
+    }
+
+    /** The event's first tag of this kind, prefix included. */
+    static @Nullable String tag(Event event, String kind) {
+        for (String tag : event.tags()) {
+            if (tag.startsWith(kind)) return tag;
+        }
+        return null;
+    }
+
+    private static Limit limit(long most, String tag) {
+        List<String> tags = List.of(tag);
+        return Limit.atMost(most, Query.of(new Query.Item(TAKING, tags)))
+                .less(Query.of(new Query.Item(RETURNING, tags)));
+    }
+
+    private static List<Event> forEachSeat(String type, Order order) {
+        String fan = FAN + order.fan();
+        String show = SHOW + order.show();
+        Event[] events = new Event[order.seats().size()];
+        for (int i = 0; i < events.length; i++) {
+            String seat = seatTag(order.show(), order.seats().get(i));
+            List<String> tags =
+                    order.promo() == null ? List.of(seat, fan, show) : List.of(seat, fan, show, PROMO + order.promo());
+            events[i] = Event.of(type, tags, order.data());
+        }
+        return List.of(events);
+    }
+}
