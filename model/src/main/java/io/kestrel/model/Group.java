@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -16,6 +17,15 @@ public record Group(Condition shared, List<Append> members) {
 
     public static Group of(Append append) {
         return new Group(Condition.NONE, List.of(append));
+    }
+
+    /** A member's clauses as its answers number them: the shared ones first, then its own. */
+    public List<Clause> clauses(int member) {
+        List<Clause> own = members.get(member).condition().clauses();
+        if (shared.clauses().isEmpty()) return own;
+        List<Clause> all = new ArrayList<>(shared.clauses());
+        all.addAll(own);
+        return all;
     }
 
     /** The same answer for every member. */

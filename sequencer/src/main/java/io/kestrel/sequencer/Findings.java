@@ -1,0 +1,130 @@
+package io.kestrel.sequencer;
+
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Group;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the committed log says about a group's keys and clauses, as of one position. Gathering it may read the disk and
+ * runs in parallel; the {@link Sequencer} then has only the events after that position left to check.
+ */
+public final class Findings {
+    private final Group group;
+    private final @Nullable Committed[] earlier;
+    private final Tally[] shared;
+    private final Tally[][] own;
+    private long asOf;
+
+    /** One clause's matches so far. Counts only grow, so a clause that is broken stays broken. */
+    static final class Tally {
+        final Clause clause;
+        long matches;
+        long brokenAt;
+
+        private Tally(Clause clause) {
+            this.clause = clause;
+        }
+
+        private void advance(History history, long countedThrough) {
+            long after = Math.max(clause.after().value(), countedThrough);
+            if (brokenAt != 0 || after >= history.head()) return;
+            if (clause.tolerate() > 0) {
+                matches += history.count(clause.query(), after);
+                if (matches <= clause.tolerate()) return;
+            }
+            brokenAt = history.newest(clause.query(), after);
+        }
+    }
+
+    /** Findings as of the start of the log, where nothing is known yet. */
+    public Findings(Group group) {
+        this.group = group;
+        this.earlier = new Committed[group.members().size()];
+        this.shared = tallies(group.shared());
+        this.own = new Tally[earlier.length][];
+        for (int member = 0; member < own.length; member++)
+            own[member] = tallies(group.members().get(member).condition());
+    }
+
+    /**
+     * Brings the findings up to the head of {@code history}. It counts only what is new, so a slow look-up that the
+     * window has outrun catches up in one cheap step. If it throws, the findings must be thrown away.
+     */
+    public Findings advance(History history) {
+        if (history.head() <= asOf) return this;
+        for (int member = 0; member < earlier.length; member++) {
+            if (earlier[member] == null)
+                earlier[member] = history.lookUp(group.members().get(member).key());
+        }
+        // After a duplicate nothing more commits, so the conditions no longer matter.
+        if (earlier[0] == null) {
+            for (Tally tally : shared) tally.advance(history, asOf);
+            for (Tally[] tallies : own) {
+                for (Tally tally : tallies) tally.advance(history, asOf);
+            }
+        }
+        asOf = history.head();
+        return this;
+    }
+
+    public Group group() {
+        return group;
+    }
+
+    public long asOf() {
+        return asOf;
+    }
+
+    /** Whether the first member's key is committed already. */
+    public boolean isRepeat() {
+        return earlier[0] != null;
+    }
+
+    /** Whether committed events alone break the first member's condition, so that nothing here can ever commit. */
+    public boolean isDoomed() {
+        return !isRepeat() && (anyBroken(shared) || anyBroken(own[0]));
+    }
+
+    /** The furthest {@code after} of any clause. Beyond {@link #asOf()} it would switch that clause's check off. */
+    public long furthestAfter() {
+        long furthest = furthestAfter(shared);
+        for (Tally[] tallies : own) furthest = Math.max(furthest, furthestAfter(tallies));
+        return furthest;
+    }
+
+    @Nullable
+    Committed earlier(int member) {
+        return earlier[member];
+    }
+
+    Tally[] shared() {
+        return shared;
+    }
+
+    Tally[] own(int member) {
+        return own[member];
+    }
+
+    private static long furthestAfter(Tally[] tallies) {
+        long furthest = 0;
+        for (Tally tally : tallies)
+            furthest = Math.max(furthest, tally.clause.after().value());
+        return furthest;
+    }
+
+    private static boolean anyBroken(Tally[] tallies) {
+        for (Tally tally : tallies) {
+            if (tally.brokenAt != 0) return true;
+        }
+        return false;
+    }
+
+    private static Tally[] tallies(Condition condition) {
+        Tally[] tallies = new Tally[condition.clauses().size()];
+        for (int i = 0; i < tallies.length; i++)
+            tallies[i] = new Tally(condition.clauses().get(i));
+        return tallies;
+    }
+}

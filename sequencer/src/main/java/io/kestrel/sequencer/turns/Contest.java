@@ -1,0 +1,29 @@
+package io.kestrel.sequencer.turns;
+
+import io.kestrel.model.Query;
+import java.util.List;
+
+/** What rivals compete for: some tags, whatever the type, or else some types, or else the whole log. */
+public record Contest(Query.Item item) {
+    public static final Contest EVERYTHING = new Contest(new Query.Item(List.of(), List.of()));
+
+    public static Contest over(Query.Item item) {
+        return item.tags().isEmpty()
+                ? new Contest(new Query.Item(sorted(item.types()), List.of()))
+                : new Contest(new Query.Item(List.of(), sorted(item.tags())));
+    }
+
+    public Query query() {
+        return Query.of(item);
+    }
+
+    /** For operators. */
+    public String name() {
+        if (item.matchesEverything()) return "(everything)";
+        return item.tags().isEmpty() ? "type " + String.join(" | ", item.types()) : String.join(" & ", item.tags());
+    }
+
+    private static List<String> sorted(List<String> names) {
+        return names.size() < 2 ? names : names.stream().sorted().toList();
+    }
+}
