@@ -77,12 +77,13 @@ public final class Sequencer {
         long restsOn = 0;
         for (int member = 0; member < answers.length; member++) {
             Committed earlier = earlier(findings, member);
+            BrokenClause broken = earlier == null && accepted == member ? brokenClause(findings, member) : null;
             if (earlier != null) {
                 answers[member] = earlier;
                 restsOn = Math.max(restsOn, earlier.last().value());
             } else if (accepted < member) {
                 answers[member] = new Conflict(new FailedMember(accepted));
-            } else if (brokenClause(findings, member) instanceof BrokenClause broken) {
+            } else if (broken != null) {
                 answers[member] = new Conflict(broken);
                 restsOn = Math.max(restsOn, broken.position().value());
             } else {

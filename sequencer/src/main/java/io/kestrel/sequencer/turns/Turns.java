@@ -76,6 +76,12 @@ public final class Turns<T> {
         }
     }
 
+    /** For when there is no history to follow the contests in. */
+    public void releaseAll(long nowNanos) {
+        while (byDeadline.poll() instanceof Waiter<T> waiter) release(waiter, nowNanos);
+        lines.clear();
+    }
+
     public boolean isBusy() {
         return !lines.isEmpty();
     }

@@ -1,0 +1,27 @@
+package io.kestrel.node;
+
+import io.kestrel.consensus.Listener;
+import io.kestrel.log.Batch;
+import io.kestrel.node.commit.Appends;
+import io.kestrel.node.state.LocalState;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each committed batch into the applied log, and tells those who wait for it. The same on every node. */
+record Applier(LocalState state, Appends appends) implements Listener {
+    @Override
+    public void onApply(long index, long term, byte @Nullable [] batch) {
+        if (batch == null) return;
+        if (state.applied().apply(index, Batch.parse(batch))) state.indexer().onApplied();
+        appends.onBatch(state.applied().head());
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        appends.onLeaderStart(term);
+    }
+
+    @Override
+    public void onLeaderStop() {
+        appends.onLeaderStop();
+    }
+}

@@ -1,0 +1,79 @@
+package io.kestrel.node;
+
+import io.kestrel.log.Disk;
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a second node out of a data folder. The file holds the owner's process id, for operators and scripts. */
+final class FolderLock implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FolderLock.class);
+
+    private final FileChannel file;
+
+    private FolderLock(FileChannel file) {
+        this.file = file;
+    }
+
+    static FolderLock acquire(Path folder) {
+        try {
+            Disk.createDirectory(folder);
+            FileChannel file = FileChannel.open(
+                    folder.resolve("lock"),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE);
+            if (!tryLock(file)) {
+                try (file) {
+                    throw new StartupException(
+                            "The data folder %s is in use by another node (process %s). Stop that one, or give this node a folder of its own."
+                                    .formatted(folder, owner(file)));
+                }
+            }
+            recordOwner(file);
+            return new FolderLock(file);
+        } catch (IOException | UncheckedIOException failure) {
+            throw new StartupException(
+                    "Cannot use %s as a data folder: %s. Give a folder that this user may write to."
+                            .formatted(folder, failure),
+                    failure);
+        }
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
+    }
+
+    private static String owner(FileChannel file) throws IOException {
+        ByteBuffer text = ByteBuffer.allocate(32);
+        file.read(text, 0);
+        return StandardCharsets.US_ASCII.decode(text.flip()).toString().strip();
+    }
+
+    private static void recordOwner(FileChannel file) {
+        try {
+            file.truncate(file.write(
+                    StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n"), 0));
+        } catch (IOException failure) {
+            // The lock is held all the same, and a full disk must not keep a node from starting.
+            LOG.warn("Could not write this process's id to the lock file: {}", failure.toString());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

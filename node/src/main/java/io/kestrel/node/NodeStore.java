@@ -1,0 +1,64 @@
+package io.kestrel.node;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.node.commit.Appends;
+import io.kestrel.node.read.Reads;
+import io.kestrel.node.read.Subscriptions;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Hands each call to the part of the node that answers it. */
+record NodeStore(Appends appends, Reads reads, Subscriptions subscriptions, Consensus consensus, StatusReport report)
+        implements EventStore {
+    @Override
+    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+        return appends.append(group, caller);
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(Read read, Caller caller) {
+        return reads.read(read, caller);
+    }
+
+    @Override
+    public CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
+        return reads.snapshot(consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
+        return reads.lookUp(key, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
+        return reads.reach(Consistency.atLeast(after), caller).thenApply(_ -> subscriptions.open(query, after));
+    }
+
+    @Override
+    public NodeStatus status() {
+        return report.current();
+    }
+
+    @Override
+    public @Nullable UUID history() {
+        return consensus.history();
+    }
+
+    @Override
+    public @Nullable Member leader() {
+        return consensus.leader();
+    }
+}

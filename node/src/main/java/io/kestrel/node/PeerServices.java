@@ -1,0 +1,11 @@
+package io.kestrel.node;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+
+/** The numbers of the calls that nodes make to each other. They are part of the peer protocol, so none is ever reused. */
+public final class PeerServices {
+    public static final int APPEND = PeerNetwork.FIRST_NODE_SERVICE;
+    public static final int FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 1;
+
+    private PeerServices() {}
+}

@@ -1,0 +1,56 @@
+package io.kestrel.node;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.index.EventIndex;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.node.commit.Appends;
+import io.kestrel.node.read.Subscriptions;
+import io.kestrel.node.state.LocalState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what the parts of a node know about it. */
+record StatusReport(String id, Consensus consensus, LocalState state, Appends appends, Subscriptions subscriptions) {
+    NodeStatus current() {
+        boolean ready = state.readiness().isReady();
+        Member leader = consensus.leader();
+        return new NodeStatus(
+                id,
+                consensus.role(),
+                ready,
+                leader == null ? null : leader.id(),
+                Position.of(state.applied().head().position()),
+                consensus.term(),
+                consensus.history(),
+                waitingFor(ready),
+                consensus.members(),
+                details());
+    }
+
+    private @Nullable String waitingFor(boolean ready) {
+        if (consensus.waitingFor() instanceof String reason) return reason;
+        if (!ready)
+            return "its index, which has reached position %d of %d"
+                    .formatted(indexHead(), state.applied().head().position());
+        return state.log().hasRoom() ? null : "space on its disk; free some, and it carries on by itself";
+    }
+
+    private Map<String, Object> details() {
+        Map<String, Object> details = new LinkedHashMap<>(consensus.details());
+        details.put("indexHead", indexHead());
+        details.put("indexRebuilds", state.indexer().rebuilds());
+        details.put("waitingAppendBytes", appends.waitingBytes());
+        details.put("subscriptions", subscriptions.count());
+        details.put("hottestTags", appends.hottestTags());
+        return details;
+    }
+
+    private long indexHead() {
+        return state.indexer().index() instanceof EventIndex index
+                ? index.head().position()
+                : 0;
+    }
+}

@@ -1,0 +1,121 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.ChainHead;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Group;
+import io.kestrel.node.Caller;
+import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.state.LocalState;
+import io.kestrel.node.state.Readiness;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Workers;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Accepts appends, and joins the steps of the commit path. See the package's description for their order. */
+public final class Appends implements AutoCloseable {
+    private final Readiness readiness;
+    private final BooleanSupplier diskHasRoom;
+    private final Workers workers;
+    private final Admission admission;
+    private final TurnKeeper turns;
+    private final CommitLoop commitLoop;
+    private final Resolver resolver;
+    private final Doorman doorman;
+
+    public Appends(
+            CommitTuning tuning,
+            InstantSource clock,
+            Consensus consensus,
+            PeerNetwork network,
+            LocalState state,
+            FreshHeads freshHeads,
+            Workers workers) {
+        this.readiness = state.readiness();
+        this.diskHasRoom = state.log()::hasRoom;
+        this.workers = workers;
+        this.admission = new Admission(tuning.admissionBytes());
+        this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers, freshHeads::announceQueued);
+
+        Answers answers =
+                new Answers(state.applied(), workers.resolves(), workers.failures(), turns, workers.answers());
+        this.commitLoop = new CommitLoop(
+                tuning,
+                consensus,
+                state.applied(),
+                state.indexed(),
+                clock,
+                answers,
+                this::resolveAgain,
+                workers.deadlines(),
+                workers.onFatal());
+        this.resolver = new Resolver(
+                state.indexed(),
+                state.applied(),
+                freshHeads,
+                workers.resolves(),
+                workers.failures(),
+                commitLoop::offer);
+
+        Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines());
+        this.doorman = new Doorman(state.indexed(), freshHeads, answers, workers.failures(), forwarder::forward);
+        forwarder.serve((group, caller) -> accept(group, caller, pending -> pending.giveUp(Unavailable.noLeader())));
+    }
+
+    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+        return accept(group, caller, doorman::screen);
+    }
+
+    public void onLeaderStart(long term) {
+        commitLoop.epochs().onLeaderStart(term);
+    }
+
+    public void onLeaderStop() {
+        commitLoop.epochs().onLeaderStop();
+    }
+
+    /** A batch has been applied, or skipped. */
+    public void onBatch(ChainHead head) {
+        commitLoop.onBatch(head);
+    }
+
+    public List<Map<String, Object>> hottestTags() {
+        return turns.hottest();
+    }
+
+    public long waitingBytes() {
+        return admission.heldBytes();
+    }
+
+    private CompletableFuture<List<AppendResult>> accept(
+            Group group, Caller caller, Consumer<PendingAppend> ifNotLeading) {
+        PendingAppend pending = new PendingAppend(group, caller);
+        if (!readiness.isReady()) {
+            pending.giveUp(readiness.refusal());
+        } else if (!admission.admit(pending)) {
+            pending.giveUp(Unavailable.overloaded());
+        } else {
+            workers.deadlines().watch(pending);
+            if (!commitLoop.epochs().isLeading()) ifNotLeading.accept(pending);
+            else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
+            else resolver.resolve(pending);
+        }
+        return pending.answer;
+    }
+
+    private void resolveAgain(PendingAppend pending, long windowStart) {
+        resolver.resolveAgain(pending, windowStart);
+    }
+
+    @Override
+    public void close() {
+        commitLoop.close();
+        turns.close();
+    }
+}

@@ -1,0 +1,82 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.index.IndexView;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Missed;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.node.read.PageReader;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.sequencer.turns.Loss;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A group with final answers, in which {@code member} has a broken clause. At most one member ever has. */
+record Beaten(PendingAppend pending, List<AppendResult> answers, int member, BrokenClause broken) {
+    private static final int MOST_MISSED_EVENTS = 256;
+    private static final int MOST_MISSED_BYTES = 1 << 20;
+
+    static @Nullable Beaten among(PendingAppend pending, List<AppendResult> answers) {
+        for (int member = 0; member < answers.size(); member++) {
+            if (answers.get(member) instanceof Conflict conflict && conflict.cause() instanceof BrokenClause broken) {
+                return new Beaten(pending, answers, member, broken);
+            }
+        }
+        return null;
+    }
+
+    Clause clause() {
+        return pending.group.clauses(member).get(broken.clause());
+    }
+
+    boolean wantsMissed() {
+        return pending.group.members().get(member).wantsMissed();
+    }
+
+    Loss loss(IndexView view) {
+        return Loss.of(pending.group, member, broken, new IndexHistory(view));
+    }
+
+    /**
+     * Only one rival wins each round of a plain condition, which is what turns are for. Many can win under a tolerant
+     * one, and members that did commit must not wait to hear it.
+     */
+    boolean takesTurns() {
+        return member == 0 && clause().tolerate() == 0;
+    }
+
+    /** Names a newer event that breaks the clause too. A client that reads at least that far does not lose to it again. */
+    Beaten brokenAt(long position) {
+        if (position <= broken.position().value()) return this;
+        BrokenClause newer = new BrokenClause(broken.clause(), Position.of(position));
+        return new Beaten(pending, answersWith(new Conflict(newer)), member, newer);
+    }
+
+    List<AppendResult> answersWithMissed(IndexView view, AppliedLog applied) {
+        PageReader reader = new PageReader(view, applied, MOST_MISSED_BYTES);
+        TreeMap<Position, StoredEvent> missed = new TreeMap<>();
+        boolean truncated = false;
+        for (Clause clause : pending.group.clauses(member)) {
+            Matches matches = reader.select(
+                    Selection.events(clause.query()).after(clause.after()).limit(MOST_MISSED_EVENTS));
+            for (StoredEvent event : matches.events()) missed.put(event.position(), event);
+            truncated |= matches.truncated();
+        }
+        return answersWith(
+                new Conflict(broken, new Missed(List.copyOf(missed.values()), Position.of(view.head()), truncated)));
+    }
+
+    private List<AppendResult> answersWith(Conflict conflict) {
+        List<AppendResult> changed = new ArrayList<>(answers);
+        changed.set(member, conflict);
+        return changed;
+    }
+}

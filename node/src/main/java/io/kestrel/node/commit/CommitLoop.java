@@ -1,0 +1,162 @@
+package io.kestrel.node.commit;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.EncodedAppend;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.Verdict;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's one serial step: it takes resolved appends, has the sequencer judge them, and proposes the batch. */
+final class CommitLoop implements AutoCloseable {
+    /** While stalled, only a look for appends whose deadline has passed is due. Whatever ends the stall wakes it. */
+    private static final long STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** {@link Admission} bounds it. */
+    private final Queue<PendingAppend> inbox = new MpscUnboundedArrayQueue<>(4096);
+
+    private final CommitTuning tuning;
+    private final Consensus consensus;
+    private final AppliedLog applied;
+    private final IndexedLog indexed;
+    private final InstantSource clock;
+    private final Answers answers;
+    private final ObjLongConsumer<PendingAppend> resolveAgain;
+    private final Epochs epochs;
+    private final Loop loop;
+    private volatile boolean pipelineFull;
+
+    CommitLoop(
+            CommitTuning tuning,
+            Consensus consensus,
+            AppliedLog applied,
+            IndexedLog indexed,
+            InstantSource clock,
+            Answers answers,
+            ObjLongConsumer<PendingAppend> resolveAgain,
+            Deadlines deadlines,
+            Consumer<Throwable> onFatal) {
+        this.tuning = tuning;
+        this.consensus = consensus;
+        this.applied = applied;
+        this.indexed = indexed;
+        this.clock = clock;
+        this.answers = answers;
+        this.resolveAgain = resolveAgain;
+        this.loop = new Loop("commit", this::turn, onFatal);
+        this.epochs = new Epochs(consensus, applied, tuning.window(), answers, deadlines, loop::wake);
+        loop.start();
+    }
+
+    Epochs epochs() {
+        return epochs;
+    }
+
+    void offer(PendingAppend resolved) {
+        inbox.add(resolved);
+        loop.signal();
+    }
+
+    void onBatch(ChainHead head) {
+        epochs.onBatch(head);
+        if (pipelineFull) loop.wake();
+    }
+
+    private long turn() {
+        while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) inbox.remove();
+        if (inbox.isEmpty()) return Loop.UNTIL_SIGNALLED;
+
+        Epoch epoch = epochs.current();
+        if (epoch == null) return epochs.isLeading() ? STALLED_NANOS : refuseAll();
+
+        epoch.sequencer.onIndexed(indexed.head());
+        if (!epoch.sequencer.hasRoom() || applied.isWaitingForDisk()) return STALLED_NANOS;
+        pipelineFull = true;
+        if (epoch.inFlight.size() >= tuning.batchesInFlight()) return STALLED_NANOS;
+        pipelineFull = false;
+
+        long beganNanos = System.nanoTime();
+        boolean filled = sequence(epoch);
+        // A batch costs the same hand-offs and syncs whatever its size, so under load it pays to let the next one
+        // gather.
+        return filled
+                ? Loop.AGAIN
+                : Math.max(Loop.AGAIN, tuning.batchInterval().toNanos() - (System.nanoTime() - beganNanos));
+    }
+
+    /** Returns whether the batch was full. */
+    private boolean sequence(Epoch epoch) {
+        List<EncodedAppend> accepted = new ArrayList<>();
+        List<Round.Decided> provisional = new ArrayList<>();
+        List<Round.Decided> certain = new ArrayList<>();
+        long bytes = 0;
+        while (bytes < tuning.batchBytes()
+                && epoch.sequencer.hasRoom()
+                && inbox.poll() instanceof PendingAppend pending) {
+            bytes += pending.weightBytes;
+            Verdict verdict = judge(epoch, pending);
+            if (verdict == null) continue;
+            for (int member = 0; member < verdict.accepted(); member++) accepted.add(pending.encoded(member));
+            (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
+                    .add(new Round.Decided(pending, verdict));
+        }
+        if (!certain.isEmpty()) answers.give(certain);
+        if (!provisional.isEmpty()) propose(epoch, accepted, provisional);
+        return bytes >= tuning.batchBytes();
+    }
+
+    private @Nullable Verdict judge(Epoch epoch, PendingAppend pending) {
+        long asOf = pending.findings.asOf();
+        if (asOf < epoch.sequencer.windowStart()) {
+            resolveAgain.accept(pending, epoch.sequencer.windowStart());
+            return null;
+        }
+        if (asOf > epoch.sequencer.tip()) {
+            // The index holds events that this epoch never saw, so it has ended or is about to.
+            pending.giveUp(Unavailable.leaderChanged());
+            return null;
+        }
+        return pending.letGo() ? epoch.sequencer.admit(pending.findings) : null;
+    }
+
+    private void propose(Epoch epoch, List<EncodedAppend> accepted, List<Round.Decided> decided) {
+        if (accepted.isEmpty()) {
+            epoch.inFlight.add(new Round(epoch.tip, decided));
+            return;
+        }
+        Batch batch = Batch.seal(epoch.tip, epoch.term, clock.millis(), accepted);
+        epoch.tip = batch.head();
+        check(
+                epoch.tip.position() == epoch.sequencer.tip(),
+                "sealed through %d but sequenced through %d",
+                epoch.tip.position(),
+                epoch.sequencer.tip());
+        if (epoch.inFlight.add(new Round(epoch.tip, decided)))
+            consensus.propose(epoch.term, batch.bytes(), () -> epochs.restart(epoch));
+    }
+
+    private long refuseAll() {
+        while (inbox.poll() instanceof PendingAppend pending) pending.giveUp(Unavailable.leaderChanged());
+        return Loop.UNTIL_SIGNALLED;
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

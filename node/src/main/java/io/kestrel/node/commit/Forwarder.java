@@ -1,0 +1,117 @@
+package io.kestrel.node.commit;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerCallException;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Group;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.Caller;
+import io.kestrel.node.PeerServices;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+
+/** Carries an append from a follower to the leader. Calls that are ready together share a write. */
+final class Forwarder {
+    private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+    private final Consensus consensus;
+    private final PeerNetwork network;
+    private final Deadlines deadlines;
+
+    /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
+    private final long clientSalt = ThreadLocalRandom.current().nextLong();
+
+    Forwarder(Consensus consensus, PeerNetwork network, Deadlines deadlines) {
+        this.consensus = consensus;
+        this.network = network;
+        this.deadlines = deadlines;
+    }
+
+    void forward(PendingAppend pending) {
+        long term = consensus.term();
+        Member leader = consensus.leader();
+        if (leader == null || consensus.role() == NodeStatus.Role.LEADER) {
+            pending.giveUp(Unavailable.noLeader());
+            return;
+        }
+        long nanosLeft = pending.giveUpNanos() - System.nanoTime();
+        byte[] request = encode(pending.group, pending.caller.client() ^ clientSalt, nanosLeft);
+        if (!pending.letGo()) return;
+
+        network.call(leader.peerAddress(), PeerServices.APPEND, request, Duration.ofNanos(Math.max(1, nanosLeft)))
+                .thenApply(Forwarder::decodeAnswers)
+                .whenComplete((answers, failure) -> {
+                    if (failure == null) pending.complete(answers);
+                    else if (PeerCallException.mayHaveArrived(failure)) pending.giveUp(Unavailable.leaderChanged());
+                    else
+                        pending.complete(
+                                pending.group.answerAll(Unavailable.noLeader().asRefusal()));
+                });
+        deadlines.watch(new LeaderWatch(pending, term));
+    }
+
+    /** The leader's side. An append is never passed on twice, so it cannot go round in circles. */
+    void serve(BiFunction<Group, Caller, CompletableFuture<List<AppendResult>>> appendHere) {
+        network.serve(PeerServices.APPEND, request -> {
+            ByteBuffer in = ByteBuffer.wrap(request);
+            Caller caller = Caller.within(in.getLong(), Duration.ofNanos(in.getLong()));
+            try {
+                return appendHere
+                        .apply(FromWire.group(Wire.Group.parseFrom(in)), caller)
+                        .thenApply(answers -> ToWire.groupResult(answers).toByteArray());
+            } catch (InvalidProtocolBufferException malformed) {
+                return CompletableFuture.failedFuture(malformed);
+            }
+        });
+    }
+
+    private static byte[] encode(Group group, long client, long nanosLeft) {
+        Wire.Group wire = ToWire.group(group);
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + wire.getSerializedSize());
+        return out.putLong(client).putLong(nanosLeft).put(wire.toByteArray()).array();
+    }
+
+    private static List<AppendResult> decodeAnswers(byte[] reply) {
+        try {
+            return FromWire.groupResult(Wire.GroupResult.parseFrom(reply));
+        } catch (InvalidProtocolBufferException malformed) {
+            throw new UncheckedIOException(malformed);
+        }
+    }
+
+    /** A frozen leader never answers. Once it has been replaced, the caller is better off settling the append. */
+    private final class LeaderWatch implements Deadlines.Watched {
+        /** Long enough for a leader that handed over politely to answer. */
+        private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+        private final PendingAppend pending;
+        private final long term;
+        private long termHeldNanos = System.nanoTime();
+
+        LeaderWatch(PendingAppend pending, long term) {
+            this.pending = pending;
+            this.term = term;
+        }
+
+        @Override
+        public boolean isOver(long nowNanos) {
+            if (consensus.term() == term) termHeldNanos = nowNanos;
+            else if (nowNanos - termHeldNanos > GRACE_NANOS) pending.giveUp(Unavailable.leaderChanged());
+            return pending.isAnswered();
+        }
+    }
+}

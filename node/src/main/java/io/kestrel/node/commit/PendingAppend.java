@@ -1,0 +1,140 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.log.EncodedAppend;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Query;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.Caller;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.Findings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** A group on its way to an answer. It knows the one thing that decides between Refused and Unknown. */
+final class PendingAppend implements Deadlines.Watched {
+    /** The answer needs time to travel back. */
+    private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final int OVERHEAD_BYTES = 1024;
+
+    private enum Stage {
+        WAITING,
+        REFUSED,
+        MAY_COMMIT
+    }
+
+    final Group group;
+    final Caller caller;
+    final int weightBytes;
+    final Findings findings;
+    final CompletableFuture<List<AppendResult>> answer = new CompletableFuture<>();
+
+    private final long giveUpNanos;
+    private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.WAITING);
+    private final AtomicReference<@Nullable Runnable> onLeftPipeline = new AtomicReference<>();
+    private volatile @Nullable List<AppendResult> settled;
+    private List<EncodedAppend> encoded = List.of();
+
+    PendingAppend(Group group, Caller caller) {
+        this.group = group;
+        this.caller = caller;
+        this.findings = new Findings(group);
+        this.weightBytes = weigh(group);
+        this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
+    }
+
+    /** Does the encoding ahead of the serial step. */
+    void encode() {
+        if (!encoded.isEmpty()) return;
+        List<EncodedAppend> members = new ArrayList<>(group.members().size());
+        for (Append member : group.members()) members.add(EncodedAppend.of(member.key(), member.events()));
+        encoded = members;
+    }
+
+    EncodedAppend encoded(int member) {
+        return encoded.get(member);
+    }
+
+    /** From here on it may reach the log. Returns false if it was refused first, and then it must go no further. */
+    boolean letGo() {
+        return stage.compareAndSet(Stage.WAITING, Stage.MAY_COMMIT);
+    }
+
+    /** Refused if that is still true, and otherwise Unknown. */
+    void giveUp(UnavailableException why) {
+        if (stage.compareAndSet(Stage.WAITING, Stage.REFUSED)) {
+            complete(group.answerAll(why.asRefusal()));
+        } else if (stage.get() == Stage.MAY_COMMIT) {
+            complete(
+                    settled instanceof List<AppendResult> known
+                            ? known
+                            : group.answerAll(new Unknown(
+                                    why.getMessage() + "; send the same request with the same key to settle it")));
+        }
+    }
+
+    /** These answers are final, but they are held back. Whatever happens now, they are what the caller gets. */
+    void settle(List<AppendResult> answers) {
+        settled = answers;
+        leavePipeline();
+    }
+
+    void complete(List<AppendResult> answers) {
+        leavePipeline();
+        answer.complete(answers);
+    }
+
+    void whenItLeavesPipeline(Runnable action) {
+        onLeftPipeline.set(action);
+    }
+
+    long giveUpNanos() {
+        return giveUpNanos;
+    }
+
+    boolean isAnswered() {
+        return answer.isDone();
+    }
+
+    @Override
+    public boolean isOver(long nowNanos) {
+        if (!isAnswered() && nowNanos - giveUpNanos >= 0) giveUp(Unavailable.timedOut());
+        return isAnswered();
+    }
+
+    private void leavePipeline() {
+        if (onLeftPipeline.getAndSet(null) instanceof Runnable action) action.run();
+    }
+
+    private static int weigh(Group group) {
+        int bytes = weigh(group.shared());
+        for (Append member : group.members()) {
+            bytes += OVERHEAD_BYTES + weigh(member.condition());
+            for (Event event : member.events()) bytes += Limits.sizeOf(event);
+        }
+        return bytes;
+    }
+
+    private static int weigh(Condition condition) {
+        int bytes = 0;
+        for (Clause clause : condition.clauses()) {
+            for (Query.Item item : clause.query().items()) {
+                for (String name : item.tags()) bytes += 64 + name.length();
+                for (String name : item.types()) bytes += 64 + name.length();
+            }
+        }
+        return bytes;
+    }
+}

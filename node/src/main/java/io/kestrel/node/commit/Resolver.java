@@ -1,0 +1,130 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.index.IndexView;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Group;
+import io.kestrel.model.Position;
+import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.FairPool;
+import io.kestrel.sequencer.Findings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Asks the index about an append's keys and clauses. This is the only step of an append that may read the disk. */
+final class Resolver {
+    /** Larger appends go to the pool, so that they cannot hold up an event loop. */
+    private static final int MOST_INLINE_BYTES = 16 << 10;
+
+    private final IndexedLog indexed;
+    private final AppliedLog applied;
+    private final FreshHeads freshHeads;
+    private final FairPool pool;
+    private final Failures failures;
+    private final Consumer<PendingAppend> onResolved;
+
+    Resolver(
+            IndexedLog indexed,
+            AppliedLog applied,
+            FreshHeads freshHeads,
+            FairPool pool,
+            Failures failures,
+            Consumer<PendingAppend> onResolved) {
+        this.indexed = indexed;
+        this.applied = applied;
+        this.freshHeads = freshHeads;
+        this.pool = pool;
+        this.failures = failures;
+        this.onResolved = onResolved;
+    }
+
+    /** Never blocks. A decision made from a recent read, with a new key, needs only memory and is done on the spot. */
+    void resolve(PendingAppend pending) {
+        try {
+            IndexView view = indexed.view();
+            if (needsOnlyMemory(pending, view)) advance(pending, view, false);
+            else resolveInPool(pending, false);
+        } catch (RuntimeException failure) {
+            giveUp(pending, failure);
+        }
+    }
+
+    /** For findings that the window no longer reaches back to. */
+    void resolveAgain(PendingAppend pending, long windowStart) {
+        resolveAfter(reach(windowStart, pending), pending, false);
+    }
+
+    static boolean needsOnlyMemory(PendingAppend pending, IndexView view) {
+        if (pending.weightBytes > MOST_INLINE_BYTES) return false;
+        for (int member = 0; member < pending.group.members().size(); member++) {
+            for (Clause clause : pending.group.clauses(member)) {
+                if (clause.after().value() < view.memoryStart()) return false;
+            }
+            if (view.keyMayBeOnDisk(pending.group.members().get(member).key())) return false;
+        }
+        return true;
+    }
+
+    private void advance(PendingAppend pending, IndexView view, boolean headIsConfirmed) {
+        Findings findings = pending.findings.advance(new IndexHistory(view));
+        long furthestAfter = findings.furthestAfter();
+        if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
+            if (!findings.isRepeat() && !findings.isDoomed()) pending.encode();
+            onResolved.accept(pending);
+        } else if (furthestAfter <= applied.head().position()) {
+            resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
+        } else if (!headIsConfirmed) {
+            // The position may be real and this leader deposed, so only a confirmed head may call it invalid.
+            resolveAfter(
+                    freshHeads.get(pending.caller).thenCompose(head -> reach(head.position(), pending)), pending, true);
+        } else {
+            pending.complete(pending.group.answerAll(beyondHead(pending.group, findings.asOf())));
+        }
+    }
+
+    private CompletableFuture<IndexView> reach(long position, PendingAppend pending) {
+        return indexed.reach(position, pending.caller.deadlineNanos());
+    }
+
+    private void resolveAfter(CompletableFuture<?> ready, PendingAppend pending, boolean headIsConfirmed) {
+        ready.whenComplete((_, failure) -> {
+            if (failure == null) resolveInPool(pending, headIsConfirmed);
+            else giveUp(pending, failure);
+        });
+    }
+
+    private void resolveInPool(PendingAppend pending, boolean headIsConfirmed) {
+        pool.submit(pending.caller, () -> {
+                    if (!pending.isAnswered()) advance(pending, indexed.view(), headIsConfirmed);
+                    return pending;
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null) giveUp(pending, failure);
+                });
+    }
+
+    private void giveUp(PendingAppend pending, Throwable failure) {
+        pending.giveUp(failures.explain(failure));
+    }
+
+    private static Invalid beyondHead(Group group, long head) {
+        for (int member = 0; ; member++) {
+            List<Clause> clauses = group.clauses(member);
+            for (int clause = 0; clause < clauses.size(); clause++) {
+                Position after = clauses.get(clause).after();
+                if (after.value() <= head) continue;
+                String field = (group.members().size() > 1 ? "members[" + member + "]." : "") + "condition[" + clause
+                        + "].after";
+                return new Invalid(
+                        Invalid.Kind.BEYOND_HEAD,
+                        field,
+                        "is %s, but the log ends at %d. Use the head that your read returned.".formatted(after, head));
+            }
+        }
+    }
+}

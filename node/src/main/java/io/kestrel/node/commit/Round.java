@@ -1,0 +1,13 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.log.ChainHead;
+import io.kestrel.sequencer.Verdict;
+import java.util.List;
+
+/**
+ * The verdicts of one turn of the commit loop. They hold only if the log comes to end in {@code restsOn}: this round's
+ * batch, or the one before if it accepted nothing. A position would not do, since another batch may take it.
+ */
+record Round(ChainHead restsOn, List<Decided> decided) {
+    record Decided(PendingAppend pending, Verdict verdict) {}
+}

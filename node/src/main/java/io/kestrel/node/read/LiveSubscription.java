@@ -1,0 +1,96 @@
+package io.kestrel.node.read;
+
+import io.kestrel.index.IndexView;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import io.kestrel.node.Snapshot;
+import io.kestrel.node.Subscription;
+import io.kestrel.node.work.Unavailable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+final class LiveSubscription implements Subscription {
+    private static final long PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A wider query is probed by its own reader, so that it cannot slow the round for everyone else. */
+    private static final int MOST_ITEMS_PROBED = 16;
+
+    private final Subscriptions hub;
+    private final Query query;
+
+    /** Every match through here has been delivered. The hub moves it over stretches in which nothing matches. */
+    private final AtomicLong through;
+
+    private volatile @Nullable Thread waiter;
+    private volatile boolean closed;
+    private boolean caughtUp;
+
+    LiveSubscription(Subscriptions hub, Query query, long after) {
+        this.hub = hub;
+        this.query = query;
+        this.through = new AtomicLong(after);
+    }
+
+    @Override
+    public Delivery next() {
+        long progressDueNanos = System.nanoTime() + PROGRESS_NANOS;
+        while (true) {
+            if (caughtUp) awaitMatch(progressDueNanos);
+            if (closed) throw Unavailable.stopping();
+
+            Position after = Position.of(through.get());
+            Snapshot snapshot = hub.snapshot();
+            Matches page = snapshot.select(Selection.events(query).after(after));
+            caughtUp = !page.truncated();
+            Position reached =
+                    caughtUp ? snapshot.head() : page.events().getLast().position();
+            through.accumulateAndGet(reached.value(), Math::max);
+            if (!page.events().isEmpty() || System.nanoTime() - progressDueNanos >= 0)
+                return new Delivery(page.events(), reached);
+        }
+    }
+
+    private void awaitMatch(long dueNanos) {
+        waiter = Thread.currentThread();
+        hub.onWaiting();
+        while (waiter != null && !closed && dueNanos - System.nanoTime() > 0)
+            LockSupport.parkNanos(dueNanos - System.nanoTime());
+        waiter = null;
+    }
+
+    /** Runs on the hub's thread, and never touches the disk. Returns whether there was anything new to look at. */
+    boolean probe(IndexView view) {
+        Thread waiting = waiter;
+        long after = through.get();
+        if (waiting == null || after >= view.head()) return false;
+        if (mayMatch(view, after)) {
+            waiter = null;
+            LockSupport.unpark(waiting);
+        } else {
+            through.compareAndSet(after, view.head());
+        }
+        return true;
+    }
+
+    private boolean mayMatch(IndexView view, long after) {
+        if (after < view.memoryStart() || query.items().size() > MOST_ITEMS_PROBED) return true;
+        try {
+            return view.find(query, after, view.head(), false, 1).length > 0;
+        } catch (RuntimeException _) {
+            // The reader will meet the same trouble, and it has someone to tell.
+            return true;
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        hub.onClosed(this);
+        LockSupport.unpark(waiter);
+    }
+}

@@ -1,0 +1,85 @@
+package io.kestrel.node.read;
+
+import io.kestrel.index.IndexView;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.node.Caller;
+import io.kestrel.node.Snapshot;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.state.Readiness;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.FairPool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Finds a view of the index that reaches far enough, and answers from it. */
+public final class Reads {
+    /** An answer in one piece stays well within a message. */
+    private static final int ANSWER_BYTES = 3 << 20;
+
+    private final Readiness readiness;
+    private final AppliedLog applied;
+    private final IndexedLog indexed;
+    private final FreshHeads freshHeads;
+    private final FairPool pool;
+    private final Failures failures;
+
+    public Reads(
+            Readiness readiness,
+            AppliedLog applied,
+            IndexedLog indexed,
+            FreshHeads freshHeads,
+            FairPool pool,
+            Failures failures) {
+        this.readiness = readiness;
+        this.applied = applied;
+        this.indexed = indexed;
+        this.freshHeads = freshHeads;
+        this.pool = pool;
+        this.failures = failures;
+    }
+
+    public CompletableFuture<ReadResult> read(Read read, Caller caller) {
+        return inPool(read.consistency(), caller, view -> {
+            PageReader reader = new PageReader(view, applied, ANSWER_BYTES);
+            List<Matches> matches = new ArrayList<>(read.selections().size());
+            for (Selection selection : read.selections()) matches.add(reader.select(selection));
+            return new ReadResult(Position.of(view.head()), matches);
+        });
+    }
+
+    public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
+        return inPool(
+                consistency,
+                caller,
+                view -> new KeyLookup(Position.of(view.head()), new IndexHistory(view).lookUp(key)));
+    }
+
+    public CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
+        return reach(consistency, caller).thenApply(view -> new LogSnapshot(view, applied, failures));
+    }
+
+    public CompletableFuture<IndexView> reach(Consistency consistency, Caller caller) {
+        if (!readiness.isReady()) return CompletableFuture.failedFuture(readiness.refusal());
+        return switch (consistency) {
+            case Consistency.AtLeast(Position position) -> indexed.reach(position.value(), caller.deadlineNanos());
+            case Consistency.Fresh() ->
+                freshHeads.get(caller).thenCompose(head -> indexed.reach(head.position(), caller.deadlineNanos()));
+        };
+    }
+
+    /** Takes the view only when the work begins: the newer a decision's head, the fewer its conflicts. */
+    private <T> CompletableFuture<T> inPool(Consistency consistency, Caller caller, Function<IndexView, T> answer) {
+        return reach(consistency, caller)
+                .thenCompose(_ -> pool.submit(caller, () -> answer.apply(readiness.require())));
+    }
+}

@@ -1,0 +1,2 @@
+/** Reads and subscriptions. Every node serves them from its own index and log. */
+package io.kestrel.node.read;

@@ -1,0 +1,106 @@
+package io.kestrel.node.state;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.BatchCursor;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.StoredEvent;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed log, as far as this node has applied it. The newest batches are served from memory. That is for
+ * correctness before speed: a node can apply an entry before its own disk has it, and the disk may even hold a deposed
+ * leader's events at the same positions.
+ */
+public final class AppliedLog {
+    private record Recent(long index, Batch batch) {}
+
+    private final SegmentLog log;
+    private final LongSupplier durableIndex;
+    private final long memoryBytes;
+    private final ConcurrentSkipListMap<Long, Batch> byFirstPosition = new ConcurrentSkipListMap<>();
+    private final ArrayDeque<Recent> notYetDurable = new ArrayDeque<>();
+    private final ArrayDeque<Batch> durable = new ArrayDeque<>();
+    private long bytesHeld;
+    private long durableThrough;
+    private volatile boolean waitingForDisk;
+    private volatile ChainHead head;
+
+    /** @param durableIndex the highest applied Raft index that {@code log} holds */
+    public AppliedLog(SegmentLog log, ChainHead bootHead, LongSupplier durableIndex, long memoryBytes) {
+        this.log = log;
+        this.head = bootHead;
+        this.durableThrough = bootHead.position();
+        this.durableIndex = durableIndex;
+        this.memoryBytes = memoryBytes;
+    }
+
+    /**
+     * Returns false, and changes nothing, for a batch that does not chain. Its conditions were checked against events
+     * that never committed, so every replica skips it.
+     */
+    public synchronized boolean apply(long index, Batch batch) {
+        if (!head.accepts(batch)) return false;
+        byFirstPosition.put(batch.firstPosition(), batch);
+        notYetDurable.addLast(new Recent(index, batch));
+        bytesHeld += batch.bytes().length;
+        head = batch.head();
+        releaseDurable();
+        return true;
+    }
+
+    public ChainHead head() {
+        return head;
+    }
+
+    /** The last position that is both applied and on this disk. */
+    public synchronized long durableThrough() {
+        releaseDurable();
+        return durableThrough;
+    }
+
+    /** True while the disk is so far behind that more batches would only fill the heap. */
+    public boolean isWaitingForDisk() {
+        if (waitingForDisk) durableThrough();
+        return waitingForDisk;
+    }
+
+    /** Null if the batch that holds this applied position is no longer in memory. The disk has it then. */
+    public @Nullable Batch recentBatchAt(long position) {
+        check(position <= head.position(), "position %d is beyond the applied head %d", position, head.position());
+        Map.Entry<Long, Batch> floor = byFirstPosition.floorEntry(position);
+        return floor == null || floor.getValue().lastPosition() < position ? null : floor.getValue();
+    }
+
+    public Batch batchAt(long position) {
+        return recentBatchAt(position) instanceof Batch recent ? recent : log.batchAt(position);
+    }
+
+    public StoredEvent event(long position) {
+        return recentBatchAt(position) instanceof Batch recent ? recent.event(position) : log.event(position);
+    }
+
+    /** Only for positions through {@link #durableThrough()}. */
+    BatchCursor storedBatchesFrom(long position) {
+        return log.batchesFrom(position);
+    }
+
+    private void releaseDurable() {
+        long onDisk = durableIndex.getAsLong();
+        while (notYetDurable.peekFirst() instanceof Recent oldest && oldest.index() <= onDisk) {
+            durable.addLast(notYetDurable.removeFirst().batch());
+            durableThrough = oldest.batch().lastPosition();
+        }
+        while (bytesHeld > memoryBytes && durable.pollFirst() instanceof Batch oldest) {
+            byFirstPosition.remove(oldest.firstPosition());
+            bytesHeld -= oldest.bytes().length;
+        }
+        waitingForDisk = bytesHeld > 4 * memoryBytes;
+    }
+}

@@ -1,0 +1,85 @@
+package io.kestrel.node.state;
+
+import io.kestrel.index.IndexView;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Unavailable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The newest view of the index, which is the head that this node reads as of, and those who wait for a newer one. */
+public final class IndexedLog {
+    private record Waiter(long position, CompletableFuture<IndexView> reached) {}
+
+    private final Deadlines deadlines;
+    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::position));
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private int tidyAtSize;
+    private volatile @Nullable IndexView view;
+    private volatile long head;
+
+    public IndexedLog(Deadlines deadlines) {
+        this.deadlines = deadlines;
+    }
+
+    /** {@code listener} runs on the indexer's thread, so it may only signal. */
+    public void onAdvance(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Never decreases, not even while the index is rebuilt. */
+    public long head() {
+        return head;
+    }
+
+    /** Null while the index is being opened or rebuilt. */
+    public @Nullable IndexView current() {
+        return view;
+    }
+
+    public IndexView view() {
+        IndexView current = view;
+        if (current == null) throw Unavailable.notReady();
+        return current;
+    }
+
+    public CompletableFuture<IndexView> reach(long position, long deadlineNanos) {
+        if (view instanceof IndexView current && current.head() >= position)
+            return CompletableFuture.completedFuture(current);
+
+        CompletableFuture<IndexView> reached = new CompletableFuture<>();
+        synchronized (waiters) {
+            if (view instanceof IndexView current && current.head() >= position)
+                return CompletableFuture.completedFuture(current);
+            waiters.add(new Waiter(position, reached));
+            if (waiters.size() > tidyAtSize) {
+                // Someone who asked for a position that never comes must not stay for ever.
+                waiters.removeIf(waiter -> waiter.reached().isDone());
+                tidyAtSize = 2 * waiters.size() + 1024;
+            }
+        }
+        return deadlines.limit(reached, deadlineNanos, () -> Unavailable.behind(position));
+    }
+
+    /** Ignores a view behind one shown before, as they are during a rebuild. */
+    void publish(IndexView newest) {
+        if (newest.head() < head) return;
+        List<Waiter> reached = new ArrayList<>();
+        synchronized (waiters) {
+            view = newest;
+            head = newest.head();
+            while (waiters.peek() instanceof Waiter first && first.position() <= newest.head())
+                reached.add(waiters.remove());
+        }
+        listeners.forEach(Runnable::run);
+        for (Waiter waiter : reached) waiter.reached().complete(newest);
+    }
+
+    void withdraw() {
+        view = null;
+    }
+}

@@ -1,0 +1,153 @@
+package io.kestrel.node.state;
+
+import io.kestrel.index.DamagedIndexException;
+import io.kestrel.index.EventIndex;
+import io.kestrel.index.IndexOptions;
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.DamagedLogException;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.Loop;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds the applied log to the index. Keeping up, replaying after a restart and rebuilding from nothing are all this
+ * one loop, starting from wherever the index ends. Commits never wait for it, so a slow index costs only time.
+ */
+public final class Indexer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
+    private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long AWAIT_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Path folder;
+    private final IndexOptions options;
+    private final ChainHead origin;
+    private final AppliedLog applied;
+    private final IndexedLog indexed;
+    private final Failures failures;
+
+    private final Loop loop;
+    private final AtomicReference<@Nullable String> rebuildReason = new AtomicReference<>();
+    private final AtomicLong rebuilds = new AtomicLong();
+    private volatile @Nullable EventIndex index;
+    private volatile boolean held;
+
+    /** Null until the index has been found to end on a batch of this log. */
+    private @Nullable AppliedBatches feed;
+
+    public Indexer(
+            Path folder,
+            IndexOptions options,
+            ChainHead origin,
+            AppliedLog applied,
+            IndexedLog indexed,
+            Failures failures,
+            Consumer<Throwable> onFatal) {
+        this.folder = folder;
+        this.options = options;
+        this.origin = origin;
+        this.applied = applied;
+        this.indexed = indexed;
+        this.failures = failures;
+
+        this.loop = new Loop("indexer", this::turn, onFatal);
+    }
+
+    public void start() {
+        loop.start();
+    }
+
+    public void onApplied() {
+        loop.signal();
+    }
+
+    /** Throws the index away and makes it again from the log. The node is not ready meanwhile. */
+    public void rebuild(String reason) {
+        rebuildReason.compareAndSet(null, reason);
+        loop.signal();
+    }
+
+    /** Stops feeding the index, or goes on. Whatever is safe with a lagging index is safe with this. */
+    public void hold(boolean hold) {
+        held = hold;
+        loop.signal();
+    }
+
+    /** Null until it has been opened. */
+    public @Nullable EventIndex index() {
+        return index;
+    }
+
+    public long rebuilds() {
+        return rebuilds.get();
+    }
+
+    private long turn() {
+        try {
+            if (rebuildReason.get() instanceof String reason) discard(reason);
+            return held ? Loop.UNTIL_SIGNALLED : follow(open());
+        } catch (DamagedIndexException damage) {
+            rebuild(String.valueOf(damage.getMessage()));
+            return AWAIT_REPAIR_NANOS;
+        } catch (DamagedLogException damage) {
+            failures.explain(damage);
+            return AWAIT_REPAIR_NANOS;
+        }
+    }
+
+    private EventIndex open() {
+        EventIndex open = index;
+        if (open == null) {
+            open = EventIndex.open(folder, options, applied::durableThrough, origin);
+            index = open;
+        }
+        return open;
+    }
+
+    private long follow(EventIndex open) {
+        if (feed == null) {
+            ChainHead end = open.head();
+            if (end.position() > applied.head().position()) return Loop.UNTIL_SIGNALLED;
+            if (!end.equals(origin) && !applied.batchAt(end.position()).head().equals(end)) {
+                rebuild("it was built from another log, which differs at or before position " + end.position());
+                return Loop.AGAIN;
+            }
+            feed = new AppliedBatches(applied, end.position());
+            indexed.publish(open.view());
+        }
+        if (open.damage() instanceof DamagedIndexException damage) throw damage;
+        // Waiting here and not inside add keeps this loop able to stop or to rebuild.
+        if (!open.hasRoom()) return AWAIT_FLUSH_NANOS;
+        Batch batch = feed.next();
+        if (batch == null) return Loop.UNTIL_SIGNALLED;
+        open.add(batch);
+        indexed.publish(open.view());
+        return Loop.AGAIN;
+    }
+
+    private void discard(String reason) {
+        LOG.warn("Rebuilding the index from the log, because {}. This node serves nothing until that is done.", reason);
+        indexed.withdraw();
+        if (index instanceof EventIndex open) open.close();
+        index = null;
+        feed = null;
+        EventIndex.setAside(folder);
+        rebuilds.incrementAndGet();
+        rebuildReason.set(null);
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        indexed.withdraw();
+        if (index instanceof EventIndex open) open.close();
+    }
+}

@@ -1,0 +1,7 @@
+package io.kestrel.node.state;
+
+import io.kestrel.log.SegmentLog;
+
+/** This node's copy of the store, from the bytes on its disk up to whether it may answer from them. */
+public record LocalState(
+        SegmentLog log, AppliedLog applied, Indexer indexer, IndexedLog indexed, Readiness readiness) {}

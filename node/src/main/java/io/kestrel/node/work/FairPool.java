@@ -1,0 +1,125 @@
+package io.kestrel.node.work;
+
+import io.kestrel.node.Caller;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/**
+ * Threads for work that may wait on the disk. Clients take turns, and none gets more than half the threads, so one
+ * with many or expensive requests delays mostly itself.
+ */
+public final class FairPool implements AutoCloseable {
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition workArrived = lock.newCondition();
+    private final Map<Long, Client> clients = new HashMap<>();
+    private final ArrayDeque<Client> runnable = new ArrayDeque<>();
+    private final Failures failures;
+    private final int mostQueued;
+    private final int threadsForOneClient;
+    private int queued;
+    private boolean closed;
+
+    private record Task<T>(Caller caller, Supplier<T> work, CompletableFuture<T> result) {}
+
+    private static final class Client {
+        final long id;
+        final ArrayDeque<Task<?>> tasks = new ArrayDeque<>(4);
+        int running;
+        boolean inTurn;
+
+        Client(long id) {
+            this.id = id;
+        }
+    }
+
+    public FairPool(String name, int threads, int mostQueued, Failures failures) {
+        this.failures = failures;
+        this.mostQueued = mostQueued;
+        this.threadsForOneClient = Math.max(1, threads / 2);
+        for (int i = 0; i < threads; i++)
+            Thread.ofPlatform().name("kestrel-" + name + "-" + i).daemon().start(this::work);
+    }
+
+    /** Fails as unavailable, with the work not begun, if the queue is full or the deadline passes first. */
+    public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work) {
+        Task<T> task = new Task<>(caller, work, new CompletableFuture<>());
+        return enqueue(task) ? task.result() : CompletableFuture.failedFuture(Unavailable.overloaded());
+    }
+
+    private boolean enqueue(Task<?> task) {
+        lock.lock();
+        try {
+            Client client = clients.get(task.caller().client());
+            // A client may hold only as much as is still free, so there is always room for one that holds little.
+            if (closed || (client == null ? 0 : client.tasks.size()) >= mostQueued - queued) return false;
+            if (client == null) client = clients.computeIfAbsent(task.caller().client(), Client::new);
+            client.tasks.addLast(task);
+            queued++;
+            if (offerTurn(client)) workArrived.signal();
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void work() {
+        Client client = null;
+        while (true) {
+            Task<?> task;
+            lock.lock();
+            try {
+                if (client != null) finished(client);
+                while (runnable.isEmpty() && !closed) workArrived.awaitUninterruptibly();
+                client = runnable.pollFirst();
+                if (client == null) return;
+                client.inTurn = false;
+                client.running++;
+                task = client.tasks.removeFirst();
+                queued--;
+                if (offerTurn(client)) workArrived.signal();
+            } finally {
+                lock.unlock();
+            }
+            run(task);
+        }
+    }
+
+    private void finished(Client client) {
+        client.running--;
+        if (client.running == 0 && client.tasks.isEmpty()) clients.remove(client.id);
+        else offerTurn(client);
+    }
+
+    private boolean offerTurn(Client client) {
+        if (client.inTurn || client.tasks.isEmpty() || client.running >= threadsForOneClient) return false;
+        client.inTurn = true;
+        runnable.addLast(client);
+        return true;
+    }
+
+    private <T> void run(Task<T> task) {
+        try {
+            if (task.caller().nanosLeft() <= 0) throw Unavailable.overloaded();
+            task.result().complete(task.work().get());
+        } catch (RuntimeException failure) {
+            task.result().completeExceptionally(failures.explain(failure));
+        }
+    }
+
+    /** Takes no more work. What is queued still runs, so that every caller gets an answer. */
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            closed = true;
+            workArrived.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

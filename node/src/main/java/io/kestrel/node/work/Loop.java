@@ -1,0 +1,84 @@
+package io.kestrel.node.work;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * A thread that owns some state and does a little work each turn. It is never interrupted, because an interrupt closes
+ * any file that the thread is reading, for every other reader too.
+ */
+public final class Loop implements AutoCloseable {
+    /** Returned by a turn that has more to do at once. */
+    public static final long AGAIN = 0;
+
+    /** Returned by a turn that found nothing to do. */
+    public static final long UNTIL_SIGNALLED = -1;
+
+    public interface Turn {
+        /** @return {@link #AGAIN}, {@link #UNTIL_SIGNALLED}, or nanoseconds to rest, during which signals cost nothing */
+        long run();
+    }
+
+    private final Thread thread;
+    private final Turn turn;
+    private final Consumer<Throwable> onFatal;
+    private volatile boolean signalled;
+    private volatile boolean listening;
+    private volatile boolean closed;
+
+    public Loop(String name, Turn turn, Consumer<Throwable> onFatal) {
+        this.turn = turn;
+        this.onFatal = onFatal;
+        this.thread = Thread.ofPlatform().name("kestrel-" + name).daemon().unstarted(this::run);
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /** There is work. At least one more turn will begin after this call. */
+    public void signal() {
+        if (signalled) return;
+        signalled = true;
+        if (listening) LockSupport.unpark(thread);
+    }
+
+    /** Like {@link #signal()}, but also cuts a rest short. */
+    public void wake() {
+        signalled = true;
+        LockSupport.unpark(thread);
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                signalled = false;
+                long restNanos = turn.run();
+                if (restNanos == UNTIL_SIGNALLED) awaitSignal();
+                else if (restNanos > 0) LockSupport.parkNanos(restNanos);
+            }
+        } catch (RuntimeException | Error failure) {
+            if (!closed) onFatal.accept(failure);
+        }
+    }
+
+    private void awaitSignal() {
+        listening = true;
+        while (!signalled && !closed) LockSupport.park();
+        listening = false;
+    }
+
+    /** Waits for the turn in progress, unless a dead disk holds it up. */
+    @Override
+    public void close() {
+        closed = true;
+        LockSupport.unpark(thread);
+        if (!thread.isAlive() || thread.equals(Thread.currentThread())) return;
+        try {
+            thread.join(Duration.ofSeconds(5));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.kestrel.node.work;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The node's shared threads.
+ *
+ * @param reads apart from {@code resolves}, so that expensive queries cannot hold up commits
+ * @param answers completes the futures of applied batches; {@code Admission} bounds its queue
+ */
+public record Workers(
+        FairPool reads,
+        FairPool resolves,
+        ExecutorService answers,
+        Deadlines deadlines,
+        Failures failures,
+        Consumer<Throwable> onFatal)
+        implements AutoCloseable {
+    public static Workers start(int threads, int mostQueued, Failures failures, Consumer<Throwable> onFatal) {
+        int answerThreads = Math.max(1, threads / 4);
+        ThreadFactory answering =
+                Thread.ofPlatform().name("kestrel-answers-", 0).daemon().factory();
+        return new Workers(
+                new FairPool("read", threads, mostQueued, failures),
+                new FairPool("resolve", threads, mostQueued, failures),
+                new ThreadPoolExecutor(
+                        answerThreads,
+                        answerThreads,
+                        0,
+                        TimeUnit.SECONDS,
+                        new LinkedBlockingQueue<>(),
+                        answering,
+                        (late, _) -> late.run()),
+                new Deadlines(onFatal),
+                failures,
+                onFatal);
+    }
+
+    @Override
+    public void close() {
+        reads.close();
+        resolves.close();
+        answers.shutdown();
+        deadlines.close();
+    }
+}
