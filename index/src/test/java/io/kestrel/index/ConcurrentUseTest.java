@@ -1,0 +1,130 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConcurrentUseTest {
+    private static final int READERS = 3;
+
+    @TempDir
+    Path folder;
+
+    private final History history = new History(ChainHead.EMPTY);
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+
+    @BeforeEach
+    void writeTheLog() {
+        var traffic = new RandomTraffic(new SplittableRandom(1), 5);
+        for (int n = 0; n < 600; n++) traffic.commitTo(history);
+    }
+
+    @AfterEach
+    void stopThreads() {
+        threads.shutdown();
+    }
+
+    @Test
+    void readersNeverMissOrDoubleCountWhilePartsMoveToTheFiles() {
+        try (var index = EventIndex.open(
+                folder, IndexOptions.TINY.withMemoryBytes(256 << 10).withThreads(3), () -> Long.MAX_VALUE)) {
+            var done = new AtomicBoolean();
+            var asked = new AtomicLong();
+            CompletableFuture<Void> readers = startReaders(index, done, asked);
+            for (Batch batch : history.batches) {
+                long before = asked.get();
+                index.add(batch);
+                Waiting.until("a reader has asked", () -> asked.get() > before || readers.isDone());
+            }
+            done.set(true);
+            readers.join();
+            assertThat(index.view().memoryStart()).isPositive();
+        }
+    }
+
+    @Test
+    void closingUnderReadersGivesThemAnExceptionOrTheRightAnswer() {
+        try (var index = EventIndex.open(folder, IndexOptions.TINY.withMemoryBytes(1 << 20), () -> Long.MAX_VALUE)) {
+            history.batches.forEach(index::add);
+        }
+        for (int round = 0; round < 10; round++) {
+            var index = EventIndex.open(folder, IndexOptions.TINY, () -> Long.MAX_VALUE);
+            var asked = new AtomicLong();
+            CompletableFuture<Void> readers = startReaders(index, new AtomicBoolean(), asked);
+            Waiting.until("the readers are busy", () -> asked.get() > 20 || readers.isDone());
+
+            index.close();
+
+            assertThatThrownBy(readers::join).hasCauseInstanceOf(IndexClosedException.class);
+        }
+    }
+
+    @Test
+    void theWriterWaitsForTheLogAndCloseEndsTheWait() {
+        var index = EventIndex.open(folder, IndexOptions.TINY, () -> 0);
+        var writer = CompletableFuture.runAsync(() -> history.batches.forEach(index::add), threads);
+        Waiting.until("memory is full", () -> !index.hasRoom());
+
+        index.close();
+
+        assertThatThrownBy(writer::join).hasCauseInstanceOf(IndexClosedException.class);
+        try (var reopened = EventIndex.open(folder, IndexOptions.TINY, () -> 0)) {
+            assertThat(reopened.head()).isEqualTo(ChainHead.EMPTY);
+        }
+    }
+
+    @Test
+    void aDiskThatTakesNoFilesDelaysTheWriterUntilItDoes() throws IOException {
+        try (var index = EventIndex.open(folder, IndexOptions.TINY.withMemoryBytes(1 << 20), () -> Long.MAX_VALUE)) {
+            CompletableFuture<Void> writer;
+            var traffic = new RandomTraffic(new SplittableRandom(2), 5);
+            try (var _ = new BlockedStaging(folder)) {
+                writer = CompletableFuture.runAsync(() -> history.batches.forEach(index::add), threads);
+                Waiting.until("memory is full", () -> !index.hasRoom());
+                for (int n = 0; n < 50; n++) traffic.interrogate(index.view(), history);
+                assertThat(index.flushedThrough()).isZero();
+            }
+            writer.join();
+            assertThat(index.head()).isEqualTo(history.head());
+            for (int n = 0; n < 50; n++) traffic.interrogate(index.view(), history);
+        }
+    }
+
+    @Test
+    void aQuietIndexIsFlushedByAge() {
+        try (var index =
+                EventIndex.open(folder, IndexOptions.SMALL.withFlushAge(Duration.ofMillis(1)), () -> Long.MAX_VALUE)) {
+            index.add(history.batches.getFirst());
+            Waiting.until(
+                    "the batch is in the files",
+                    () -> index.flushedThrough() == index.head().position());
+        }
+    }
+
+    private CompletableFuture<Void> startReaders(EventIndex index, AtomicBoolean done, AtomicLong asked) {
+        return CompletableFuture.allOf(IntStream.range(0, READERS)
+                .mapToObj(seed -> CompletableFuture.runAsync(
+                        () -> {
+                            var traffic = new RandomTraffic(new SplittableRandom(seed), 5);
+                            for (; !done.get(); asked.incrementAndGet()) traffic.interrogate(index.view(), history);
+                        },
+                        threads))
+                .toArray(CompletableFuture[]::new));
+    }
+}

@@ -1,0 +1,147 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamageTest {
+    @TempDir
+    Path root;
+
+    private final History history = new History(ChainHead.EMPTY);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final RandomTraffic traffic = new RandomTraffic(random, 5);
+
+    @BeforeEach
+    void buildASoundIndex() {
+        try (var index = open(sound())) {
+            for (int n = 0; n < 200; n++) index.add(traffic.commitTo(history));
+        }
+    }
+
+    @Test
+    void damageToAnyFileIsReportedOrHarmless() throws IOException {
+        int reported = 0;
+        for (int round = 0; round < 60; round++) {
+            Path copy = copyOfSound("copy" + round);
+            List<Path> files = files(copy, round % 2 == 0 ? ".sst" : "");
+            spoil(files.get(random.nextInt(files.size())));
+            try (var index = open(copy)) {
+                history.after(index.head()).forEach(index::add);
+                for (int n = 0; n < 50; n++) traffic.interrogate(index.view(), history);
+                index.verify(_ -> {});
+                history.batches.forEach(index::verifyAgainst);
+            } catch (DamagedIndexException e) {
+                assertThat(e).hasMessageNotContaining("disagrees");
+                reported++;
+            }
+        }
+        assertThat(reported).isGreaterThan(30);
+    }
+
+    @Test
+    void aScrubFindsDamageBehindTheCacheAndNothingIsAnsweredAfterwards() throws IOException {
+        try (var index = open(sound())) {
+            index.database().call(rocks -> {
+                rocks.pauseBackgroundWork();
+                return true;
+            });
+            history.batches.forEach(index::verifyAgainst);
+            var bytesRead = new AtomicLong();
+            index.verify(bytesRead::addAndGet);
+            assertThat(bytesRead).hasPositiveValue();
+
+            for (Path table : files(sound(), ".sst")) flipBit(table, 10);
+
+            assertThatThrownBy(() -> index.verify(_ -> {})).isInstanceOf(DamagedIndexException.class);
+            assertThat(index.damage()).isNotNull();
+            assertThatThrownBy(() -> index.view().count(Query.tagged("show:1"), 0, Long.MAX_VALUE))
+                    .isInstanceOf(DamagedIndexException.class);
+            assertThatThrownBy(() -> index.add(traffic.commitTo(history))).isInstanceOf(DamagedIndexException.class);
+        }
+    }
+
+    @Test
+    void anIndexOfAnotherHistoryDisagreesWithTheLog() {
+        try (var index = open(sound())) {
+            Batch foreign = new History(ChainHead.EMPTY).append(history.keys.getFirst(), Event.of("Other", "show:1"));
+
+            assertThatThrownBy(() -> index.verifyAgainst(foreign)).isInstanceOf(DamagedIndexException.class);
+        }
+    }
+
+    @Test
+    void anIndexSetAsideIsKeptAndTheNextStartsEmpty() throws IOException {
+        Files.delete(sound().resolve("CURRENT"));
+        assertThatThrownBy(() -> open(sound())).isInstanceOf(DamagedIndexException.class);
+
+        EventIndex.setAside(sound());
+
+        assertThat(files(root.resolve("index.damaged"), ".sst")).isNotEmpty();
+        try (var index = open(sound())) {
+            assertThat(index.head()).isEqualTo(ChainHead.EMPTY);
+        }
+    }
+
+    @Test
+    void aFolderInUseIsNotTakenForDamaged() {
+        try (var _ = open(sound())) {
+            assertThatThrownBy(() -> open(sound())).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    private Path sound() {
+        return root.resolve("index");
+    }
+
+    private static EventIndex open(Path folder) {
+        return EventIndex.open(folder, IndexOptions.TINY.withMemoryBytes(512 << 10), () -> Long.MAX_VALUE);
+    }
+
+    private Path copyOfSound(String name) throws IOException {
+        Path copy = Files.createDirectory(root.resolve(name));
+        for (Path file : files(sound(), "")) Files.copy(file, copy.resolve(file.getFileName()));
+        return copy;
+    }
+
+    private static List<Path> files(Path folder, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(
+                            file -> Files.isRegularFile(file) && file.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private void spoil(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        switch (bytes.length == 0 ? 0 : random.nextInt(6)) {
+            case 0 -> Files.delete(file);
+            case 1 -> Files.write(file, Arrays.copyOf(bytes, random.nextInt(bytes.length)));
+            case 2 -> Files.write(file, new byte[bytes.length]);
+            default -> flipBit(file, random.nextInt(bytes.length));
+        }
+    }
+
+    private static void flipBit(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 0x10;
+        Files.write(file, bytes);
+    }
+}

@@ -1,0 +1,147 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHash;
+import io.kestrel.log.ChainHead;
+import io.kestrel.model.Event;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Interleaves adding, syncing the log, flushing, failing to flush, crashing and asking, all chosen by one seed and on one
+ * thread. Replay a failure with {@code -Dkestrel.seed=N}; run more with {@code -Dkestrel.seeds=N}.
+ */
+class HandOverSimulationTest {
+    private static final int STEPS = 400;
+
+    static LongStream seeds() {
+        Long only = Long.getLong("kestrel.seed");
+        return only != null ? LongStream.of(only) : LongStream.rangeClosed(1, Long.getLong("kestrel.seeds", 16));
+    }
+
+    @ParameterizedTest(name = "-Dkestrel.seed={0}")
+    @MethodSource("seeds")
+    void everyAnswerMatchesAPlainScan(long seed, @TempDir Path folder) throws IOException {
+        try (var simulation = new Simulation(seed, folder)) {
+            for (int step = 0; step < STEPS; step++) simulation.step();
+            simulation.restartPolitely();
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("replay with -Dtest=HandOverSimulationTest -Dkestrel.seed=" + seed, e);
+        }
+    }
+
+    private static final class Simulation implements AutoCloseable {
+        private final SplittableRandom random;
+        private final Path folder;
+        private final RandomTraffic traffic;
+        private final History history;
+        private final Deque<Batch> unindexed = new ArrayDeque<>();
+        private final List<IndexView> views = new ArrayList<>();
+        private EventIndex index;
+        private long durableThrough;
+
+        Simulation(long seed, Path folder) {
+            this.random = new SplittableRandom(seed);
+            this.folder = folder;
+            this.traffic = new RandomTraffic(random, random.nextBoolean() ? 5 : 100);
+            this.history = new History(
+                    random.nextBoolean() ? ChainHead.EMPTY : new ChainHead(30_000_000_000L, ChainHash.ZERO, 0));
+            this.durableThrough = history.origin.position();
+            if (random.nextInt(3) == 0) useUpNearlyAllTypeCodes();
+            this.index = open();
+        }
+
+        private void useUpNearlyAllTypeCodes() {
+            history.append(
+                    "filler",
+                    IntStream.range(0, TypeCodes.MAX - 3)
+                            .mapToObj(n -> Event.of("Filler" + n))
+                            .toArray(Event[]::new));
+        }
+
+        private EventIndex open() {
+            var options = IndexOptions.TINY
+                    .withFlushAge(Duration.ofDays(1))
+                    .withMemoryBytes(1L << random.nextInt(13, 20))
+                    .withBlockPostings(1 << random.nextInt(6))
+                    .withThreads(1);
+            EventIndex opened = EventIndex.openWithoutFlushing(folder, options, () -> durableThrough, history.origin);
+            unindexed.clear();
+            unindexed.addAll(history.after(opened.head()));
+            views.clear();
+            return opened;
+        }
+
+        void step() throws IOException {
+            int choice = random.nextInt(100);
+            if (choice < 55) add();
+            else if (choice < 70)
+                durableThrough = random.nextLong(durableThrough, history.head().position() + 1);
+            else if (choice < 94) flush();
+            else if (choice < 96) failToFlush();
+            else if (choice < 98) crash();
+            else views.add(index.view());
+
+            traffic.interrogate(index.view(), history);
+            if (!views.isEmpty()) traffic.interrogate(views.get(random.nextInt(views.size())), history);
+        }
+
+        private void add() {
+            if (unindexed.isEmpty()) unindexed.add(traffic.commitTo(history));
+            while (!unindexed.isEmpty() && index.hasRoom()) index.add(unindexed.remove());
+        }
+
+        private void flush() {
+            index.flusher().flushOne(random);
+            assertThat(index.damage()).isNull();
+            assertThat(index.flushedThrough()).isLessThanOrEqualTo(durableThrough);
+        }
+
+        private void failToFlush() throws IOException {
+            long before = index.flushedThrough();
+            try (var _ = new BlockedStaging(folder)) {
+                flush();
+            }
+            assertThat(index.flushedThrough()).isEqualTo(before);
+        }
+
+        private void crash() throws IOException {
+            long flushed = index.flushedThrough();
+            index.close(false);
+            Path halfWritten = IndexFolder.emptyStaging(folder).resolve("postings.sst");
+            Files.write(halfWritten, new byte[random.nextInt(100)], StandardOpenOption.CREATE_NEW);
+            index = open();
+            assertThat(index.head().position()).isEqualTo(flushed);
+        }
+
+        void restartPolitely() {
+            durableThrough = history.head().position();
+            ChainHead head = index.head();
+            index.close();
+            index = open();
+            assertThat(index.head()).isEqualTo(head);
+            for (int n = 0; n < 200; n++) traffic.interrogate(index.view(), history);
+            index.verify(_ -> {});
+        }
+
+        @Override
+        public void close() {
+            index.close(false);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kills a real process while it flushes and compacts as fast as it can. */
+class KillTest {
+    private static final long SEED = 7;
+    private static final int KILLS = 4;
+
+    @Test
+    void aKilledIndexReopensAtABatchWithTheRightAnswersAndLeavesNoLitter(@TempDir Path root) throws Exception {
+        Path folder = root.resolve("index");
+        Path temporary = Files.createDirectory(root.resolve("tmp"));
+        var history = new History(ChainHead.EMPTY);
+        var traffic = new RandomTraffic(new SplittableRandom(SEED), 5);
+        var questions = new RandomTraffic(new SplittableRandom(SEED + 1), 5);
+
+        for (int kill = 0; kill < KILLS; kill++) {
+            long reported = runUntilKilled(folder, temporary, 20 + 17 * kill);
+
+            try (var index = EventIndex.open(folder, IndexOptions.TINY, () -> 0)) {
+                assertThat(index.head().position()).isGreaterThanOrEqualTo(reported);
+                while (history.head().position() < index.head().position()) traffic.commitTo(history);
+                assertThat(index.head()).isEqualTo(history.head());
+                for (int n = 0; n < 200; n++) questions.interrogate(index.view(), history);
+                index.verify(_ -> {});
+            }
+        }
+        assertThat(temporary).isEmptyDirectory();
+    }
+
+    /** Returns how far the process last said that its files reach. */
+    private static long runUntilKilled(Path folder, Path temporary, int batches) throws Exception {
+        Process writer = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-Xmx256m",
+                        "-Djava.io.tmpdir=" + temporary,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Writer.class.getName(),
+                        folder.toString())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try (var progress = writer.inputReader(StandardCharsets.UTF_8)) {
+            List<String> lines = progress.lines().limit(batches).toList();
+            writer.destroyForcibly().waitFor();
+            assertThat(lines).hasSize(batches);
+            return Long.parseLong(lines.getLast());
+        } finally {
+            writer.destroyForcibly();
+        }
+    }
+
+    static final class Writer {
+        private Writer() {}
+
+        public static void main(String[] arguments) {
+            var history = new History(ChainHead.EMPTY);
+            var traffic = new RandomTraffic(new SplittableRandom(SEED), 5);
+            var index = EventIndex.open(Path.of(arguments[0]), IndexOptions.TINY, () -> Long.MAX_VALUE);
+            // Ends by itself if the test has gone.
+            while (!System.out.checkError()) {
+                Batch batch = traffic.commitTo(history);
+                if (batch.firstPosition() <= index.head().position()) continue;
+                index.add(batch);
+                System.out.println(index.flushedThrough());
+            }
+        }
+    }
+}
