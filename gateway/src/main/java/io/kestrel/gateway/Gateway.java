@@ -1,30 +1,67 @@
 package io.kestrel.gateway;
 
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.grpc.GrpcDoor;
+import io.kestrel.gateway.http.HttpDoor;
 import io.kestrel.node.Administration;
 import io.kestrel.node.EventStore;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A node's two front doors, gRPC and HTTP. */
+/** A node's two front doors, gRPC and HTTP. They decode requests, check their limits, and pass them to the store. */
 public final class Gateway implements AutoCloseable {
-    private final GatewayOptions options;
+    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(1);
 
-    private Gateway(GatewayOptions options) {
-        this.options = options;
+    private final Transport transport;
+    private final Desk desk;
+    private final GrpcDoor grpc;
+    private final HttpDoor http;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private Gateway(Transport transport, Desk desk, GrpcDoor grpc, HttpDoor http) {
+        this.transport = transport;
+        this.desk = desk;
+        this.grpc = grpc;
+        this.http = http;
     }
 
     /** @throws StartupException if a port is taken */
     public static Gateway start(EventStore store, Administration administration, GatewayOptions options) {
-        return new Gateway(options);
+        var transport = new Transport(options.eventLoops());
+        var desk = new Desk(store, options.bytesInFlight());
+        GrpcDoor grpc = null;
+        try {
+            grpc = GrpcDoor.open(options.grpc(), transport, desk, administration);
+            return new Gateway(transport, desk, grpc, HttpDoor.open(options.http(), transport, desk, administration));
+        } catch (RuntimeException e) {
+            if (grpc != null) grpc.close();
+            transport.close();
+            throw e;
+        }
     }
 
     public InetSocketAddress grpcAddress() {
-        return options.grpc();
+        return grpc.address();
     }
 
     public InetSocketAddress httpAddress() {
-        return options.http();
+        return http.address();
     }
 
+    /** What unanswered requests and unwritten answers hold now, out of {@link GatewayOptions#bytesInFlight()}. */
+    public long bytesInFlight() {
+        return desk.bytesInFlight();
+    }
+
+    /** Refuses new requests, gives those in flight a second to be answered, and closes every connection. */
     @Override
-    public void close() {}
+    public void close() {
+        if (closed.getAndSet(true)) return;
+        desk.drain(DRAIN_PATIENCE);
+        http.close();
+        grpc.close();
+        transport.close();
+    }
 }

@@ -1,0 +1,222 @@
+package io.kestrel.gateway.door;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.Caller;
+import io.kestrel.node.Snapshot;
+import io.kestrel.node.Subscription;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call, served in blocking style on a virtual thread of its own. Every call but the Exchange stream works this way.
+ *
+ * <p>It draws a page from the store only once the last one has left, so a slow reader holds one page and slows only
+ * itself. The thread is woken and cancelled through this class and never interrupted, since that would close the log's
+ * files.
+ */
+public final class Call {
+    private static final long RECHECK_NANOS = 20_000_000;
+    private static final int EVENT_OVERHEAD_BYTES = 128;
+
+    private final Desk desk;
+    private final Client client;
+    private final Caller caller;
+    private final BooleanSupplier writable;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final AtomicLong admission = new AtomicLong();
+    private volatile @Nullable Thread thread;
+
+    /** Takes each page of a long read. Only the last can be {@code truncated}, by the limit of the selection. */
+    public interface PageSink {
+        void accept(List<StoredEvent> events, boolean truncated);
+    }
+
+    /** @param timeout bounds the wait for an answer or for a head, but not the time that a stream may take */
+    public Call(Desk desk, Client client, Duration timeout, BooleanSupplier writable) {
+        this.desk = desk;
+        this.client = client;
+        this.caller = Caller.within(
+                client.id(), timeout.compareTo(Desk.LONGEST_TIMEOUT) > 0 ? Desk.LONGEST_TIMEOUT : timeout);
+        this.writable = writable;
+    }
+
+    public void start(Runnable work) {
+        Thread worker = Thread.ofVirtual().name("kestrel-call").unstarted(() -> {
+            try {
+                work.run();
+            } finally {
+                dismiss();
+            }
+        });
+        thread = worker;
+        worker.start();
+    }
+
+    /** Charges the request to its connection until it is answered. To be called before {@link #start}. */
+    public void admit(int requestBytes) {
+        admission.set(desk.admit(client, requestBytes));
+    }
+
+    /** The connection can take more. */
+    public void wake() {
+        LockSupport.unpark(thread);
+    }
+
+    /** The answer has been written, or the client has gone. */
+    public void end() {
+        ended.complete(null);
+        wake();
+    }
+
+    public void requireHistory(@Nullable UUID pinned) {
+        desk.requireHistory(pinned);
+    }
+
+    public @Nullable UUID history() {
+        return desk.store().history();
+    }
+
+    public AppendResult append(Append append) {
+        Limits.validate(append);
+        return commit(Group.of(append)).getFirst();
+    }
+
+    public List<AppendResult> append(Group group) {
+        Limits.validate(group);
+        return commit(group);
+    }
+
+    public ReadResult read(Read read) {
+        Limits.validate(read);
+        ReadResult result = desk.store().read(read, caller).join();
+        long bytes = result.matches().stream()
+                .mapToLong(matches -> sizeOf(matches.events()))
+                .sum();
+        if (bytes > Desk.SMALL_ANSWER_BYTES) {
+            dismiss();
+            if (!client.bytes().tryHold(bytes)) throw Desk.overloaded();
+            ended.thenRun(() -> client.bytes().release(bytes));
+        }
+        return result;
+    }
+
+    public KeyLookup lookUp(String key, Consistency consistency) {
+        Limits.validateKey(key);
+        return desk.store().lookUp(key, consistency, caller).join();
+    }
+
+    public Snapshot snapshot(Consistency consistency) {
+        return desk.store().snapshot(consistency, caller).join();
+    }
+
+    /** Hands over all of a selection's events, however many. Returns whether its limit cut it short. */
+    public boolean scan(Snapshot snapshot, Selection selection, PageSink sink) {
+        Selection rest = selection;
+        while (true) {
+            awaitRoom();
+            Matches page = snapshot.select(rest);
+            List<StoredEvent> events = page.events();
+            long left = rest.limit() - events.size();
+            boolean last = !page.truncated() || left == 0;
+            check(last || !events.isEmpty(), "an empty page claims that more events match");
+            send(events, () -> sink.accept(events, last && page.truncated()));
+            if (last) return page.truncated();
+            Position reached = events.getLast().position();
+            rest = (rest.mode() == Selection.Mode.BACKWARDS ? rest.before(reached) : rest.after(reached)).limit(left);
+        }
+    }
+
+    /** Runs {@code onOpen} once the node has reached {@code after}, then delivers until it throws. */
+    public void subscribe(Query query, Position after, Runnable onOpen, Consumer<Delivery> sink) {
+        Limits.validate(query);
+        if (!client.streams().tryHold(1)) throw Desk.overloaded();
+        try (Subscription subscription =
+                desk.store().subscribe(query, after, caller).join()) {
+            // It is never answered, so a shutdown must not wait for it.
+            dismiss();
+            ended.thenRun(subscription::close);
+            onOpen.run();
+            while (true) {
+                awaitRoom();
+                Delivery delivery = subscription.next();
+                send(delivery.events(), () -> sink.accept(delivery));
+            }
+        } finally {
+            client.streams().release(1);
+        }
+    }
+
+    public void awaitWritable() {
+        while (!writable.getAsBoolean()) {
+            requireOpen();
+            LockSupport.park(this);
+        }
+        requireOpen();
+    }
+
+    private List<AppendResult> commit(Group group) {
+        return desk.append(group, caller)
+                .exceptionally(failure -> group.answerAll(Desk.unknownAfter(failure)))
+                .join();
+    }
+
+    private void send(List<StoredEvent> events, Runnable write) {
+        long bytes = sizeOf(events);
+        client.bytes().hold(bytes);
+        try {
+            write.run();
+            awaitWritable();
+        } finally {
+            client.bytes().release(bytes);
+        }
+    }
+
+    /** Many stuck readers must not hold a page each, so the next page waits while the connection is over its share. */
+    private void awaitRoom() {
+        requireOpen();
+        while (!client.bytes().hasRoomFor(0)) {
+            // Otherwise calls that all wait here could be waiting for each other's charge.
+            dismiss();
+            LockSupport.parkNanos(this, RECHECK_NANOS);
+            requireOpen();
+        }
+    }
+
+    private void requireOpen() {
+        if (ended.isDone()) throw new UnavailableException("the call was cancelled", Duration.ZERO);
+    }
+
+    private void dismiss() {
+        long charge = admission.getAndSet(0);
+        if (charge > 0) desk.dismiss(client, charge);
+    }
+
+    private static long sizeOf(List<StoredEvent> events) {
+        long bytes = 0;
+        for (StoredEvent stored : events) bytes += stored.event().data().size() + EVENT_OVERHEAD_BYTES;
+        return bytes;
+    }
+}

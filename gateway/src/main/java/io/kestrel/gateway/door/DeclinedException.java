@@ -1,0 +1,27 @@
+package io.kestrel.gateway.door;
+
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** An operator's request that the cluster will not carry out as it stands. The message says what to do. */
+public final class DeclinedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private DeclinedException(Throwable cause) {
+        super(cause.getMessage(), cause);
+    }
+
+    /** Waits for an administrative step, and keeps the message of its failure for the operator. */
+    public static <T> T await(CompletableFuture<T> step) {
+        try {
+            return step.join();
+        } catch (CompletionException e) {
+            Throwable cause = Desk.unwrap(e);
+            if (cause instanceof UnavailableException unavailable) throw unavailable;
+            if (cause instanceof InvalidRequestException invalid) throw invalid;
+            throw new DeclinedException(cause);
+        }
+    }
+}

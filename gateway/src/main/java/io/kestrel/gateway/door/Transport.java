@@ -1,0 +1,87 @@
+package io.kestrel.gateway.door;
+
+import io.kestrel.model.StartupException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** The event loops of both doors: epoll where its native library loads, and NIO elsewhere. */
+public final class Transport implements AutoCloseable {
+    /** All application servers reconnect at once after a failure. */
+    public static final int BACKLOG = 4096;
+
+    private static final Duration BIND_PATIENCE = Duration.ofSeconds(2);
+    private static final long BIND_RETRY_NANOS = 50_000_000;
+
+    private final boolean epoll = Epoll.isAvailable();
+    private final EventLoopGroup loops;
+
+    public interface Binding<T> {
+        T bind() throws IOException;
+    }
+
+    public Transport(int threads) {
+        loops = new MultiThreadIoEventLoopGroup(
+                threads,
+                new DefaultThreadFactory("kestrel-gateway", true),
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    public EventLoopGroup loops() {
+        return loops;
+    }
+
+    public Class<? extends ServerChannel> serverChannel() {
+        return epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    public EventExecutor currentLoop() {
+        for (EventExecutor loop : loops) {
+            if (loop.inEventLoop()) return loop;
+        }
+        throw new IllegalStateException(Thread.currentThread() + " is not an event loop");
+    }
+
+    /** Tries for a moment, because a process that was just killed may still hold the port. */
+    public static <T> T bind(String door, InetSocketAddress address, Binding<T> binding) {
+        String flag = "--" + door.toLowerCase(Locale.ROOT);
+        if (address.isUnresolved()) {
+            throw new StartupException("The host %s is unknown. Correct %s.".formatted(address.getHostString(), flag));
+        }
+        long deadlineNanos = System.nanoTime() + BIND_PATIENCE.toNanos();
+        while (true) {
+            try {
+                return binding.bind();
+            } catch (IOException e) {
+                if (deadlineNanos - System.nanoTime() > 0) {
+                    LockSupport.parkNanos(BIND_RETRY_NANOS);
+                    continue;
+                }
+                Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
+                throw new StartupException(
+                        "Cannot listen for %s on %s:%d (%s). If the port is in use, stop the program that holds it; or choose another address with %s."
+                                .formatted(door, address.getHostString(), address.getPort(), reason.getMessage(), flag),
+                        e);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+}

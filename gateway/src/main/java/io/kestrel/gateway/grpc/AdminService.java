@@ -1,0 +1,43 @@
+package io.kestrel.gateway.grpc;
+
+import io.grpc.ServerServiceDefinition;
+import io.kestrel.gateway.door.DeclinedException;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.node.Administration;
+import io.kestrel.protocol.AdminGrpc;
+import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.StatusWire;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code kestrel.v1.Admin}. */
+final class AdminService {
+    private AdminService() {}
+
+    static ServerServiceDefinition bind(Desk desk, Administration admin) {
+        return new Service(AdminGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
+                .unary(
+                        AdminGrpc.getStatusMethod(),
+                        (_, _) -> StatusWire.toWire(desk.store().status()))
+                .unary(
+                        AdminGrpc.getInitMethod(),
+                        (_, _) -> AdminWire.Founded.newBuilder()
+                                .setHistory(
+                                        DeclinedException.await(admin.found()).toString())
+                                .build())
+                .unary(
+                        AdminGrpc.getAddVoterMethod(),
+                        (request, _) -> done(admin.addVoter(request.getId(), request.getPeerAddress())))
+                .unary(AdminGrpc.getRemoveVoterMethod(), (request, _) -> done(admin.removeVoter(request.getId())))
+                .unary(
+                        AdminGrpc.getTransferLeaderMethod(),
+                        (request, _) ->
+                                done(admin.transferLeadership(request.getId().isEmpty() ? null : request.getId())))
+                .unary(AdminGrpc.getVouchMethod(), (_, _) -> done(admin.vouch()))
+                .build();
+    }
+
+    private static AdminWire.Done done(CompletableFuture<Void> step) {
+        DeclinedException.await(step);
+        return AdminWire.Done.getDefaultInstance();
+    }
+}

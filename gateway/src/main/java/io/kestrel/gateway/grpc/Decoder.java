@@ -1,0 +1,77 @@
+package io.kestrel.gateway.grpc;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
+import java.io.IOException;
+
+/** Parses a client's bytes into a message, so that whatever is wrong with them becomes an Invalid answer. */
+public final class Decoder {
+    /** Twice the limit on an append's events, which leaves room for framing and for its condition. */
+    private static final int LARGEST_REQUEST_BYTES = 2 * Limits.APPEND_BYTES;
+
+    private static final int CENSUS_ABOVE_BYTES = 64 << 10;
+    /** Members and their events, and a clause, a query and an item for each query item, with some to spare. */
+    private static final int MOST_MESSAGES = 2 * Limits.EVENTS_PER_APPEND + 5 * Limits.QUERY_ITEMS;
+
+    private static final int MOST_FIELDS =
+            Limits.EVENTS_PER_APPEND * (Limits.TAGS_PER_EVENT + Limits.METADATA_ENTRIES + 16);
+
+    private int messages;
+    private int fields;
+
+    private Decoder() {}
+
+    @SuppressWarnings("unchecked") // A message's parser makes messages of its own type.
+    public static <M extends Message> M parse(M prototype, byte[] bytes, int offset, int length) {
+        if (length > LARGEST_REQUEST_BYTES) {
+            throw InvalidRequestException.tooLarge(
+                    "request",
+                    "is %d bytes, but an append may hold %d; split it".formatted(length, Limits.APPEND_BYTES));
+        }
+        try {
+            if (length > CENSUS_ABOVE_BYTES) {
+                new Decoder()
+                        .count(prototype.getDescriptorForType(), CodedInputStream.newInstance(bytes, offset, length));
+            }
+            return (M) prototype.getParserForType().parseFrom(bytes, offset, length);
+        } catch (IOException e) {
+            throw malformed(prototype, e);
+        }
+    }
+
+    static InvalidRequestException malformed(Message prototype, IOException cause) {
+        return InvalidRequestException.malformed(
+                "request",
+                "is not a valid %s; encode it with this server's .proto files, with text as UTF-8. %s"
+                        .formatted(prototype.getDescriptorForType().getFullName(), cause.getMessage()));
+    }
+
+    /** Two bytes can encode an object of a hundred, so a large request is counted before anything is built from it. */
+    private void count(Descriptor type, CodedInputStream in) throws IOException {
+        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            int number = WireFormat.getTagFieldNumber(tag);
+            FieldDescriptor field = type.findFieldByNumber(number);
+            if (field == null || field.getLiteType().getWireType() != WireFormat.getTagWireType(tag)) {
+                throw InvalidRequestException.malformed(
+                        "#" + number, "is no field of " + type.getFullName() + "; use this server's .proto files");
+            }
+            boolean nested = field.getType() == FieldDescriptor.Type.MESSAGE && !field.isMapField();
+            if (++fields > MOST_FIELDS || (nested && ++messages > MOST_MESSAGES)) {
+                throw InvalidRequestException.tooLarge(
+                        field.getName(), "has more entries than a request may hold; split it");
+            }
+            if (nested) {
+                int outer = in.pushLimit(in.readRawVarint32());
+                count(field.getMessageType(), in);
+                in.popLimit(outer);
+            } else {
+                in.skipField(tag);
+            }
+        }
+    }
+}

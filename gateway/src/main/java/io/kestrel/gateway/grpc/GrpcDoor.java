@@ -1,0 +1,111 @@
+package io.kestrel.gateway.grpc;
+
+import io.grpc.Attributes;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerTransportFilter;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.NettyServerBuilder;
+import io.kestrel.gateway.door.Client;
+import io.kestrel.gateway.door.DeclinedException;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.door.Transport;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.Administration;
+import io.kestrel.protocol.CallErrors;
+import io.kestrel.protocol.FromWire;
+import io.netty.channel.ChannelOption;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for gRPC. */
+public final class GrpcDoor implements AutoCloseable {
+    private static final Attributes.Key<Client> CLIENT = Attributes.Key.create("kestrel-client");
+    /** Fixed, because gRPC's self-tuning window costs a ping and its answer for nearly every small message. */
+    private static final int WINDOW_BYTES = 2 << 20;
+
+    private static final int CALLS_PER_CONNECTION = 4096;
+    private static final long LAST_WRITES_MILLIS = 100;
+
+    private final Server server;
+
+    private GrpcDoor(Server server) {
+        this.server = server;
+    }
+
+    public static GrpcDoor open(InetSocketAddress address, Transport transport, Desk desk, Administration admin) {
+        List<ServerServiceDefinition> services =
+                List.of(StoreService.bind(desk, transport), AdminService.bind(desk, admin));
+        return new GrpcDoor(Transport.bind(
+                "gRPC",
+                address,
+                () -> NettyServerBuilder.forAddress(address)
+                        .bossEventLoopGroup(transport.loops())
+                        .workerEventLoopGroup(transport.loops())
+                        .channelType(transport.serverChannel())
+                        .withOption(ChannelOption.SO_REUSEADDR, true)
+                        .withOption(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
+                        .directExecutor()
+                        .flowControlWindow(WINDOW_BYTES)
+                        .maxInboundMessageSize(CallErrors.MAX_MESSAGE_BYTES)
+                        .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
+                        .keepAliveTime(30, TimeUnit.SECONDS)
+                        .keepAliveTimeout(60, TimeUnit.SECONDS)
+                        .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
+                        .permitKeepAliveWithoutCalls(true)
+                        .addTransportFilter(new ServerTransportFilter() {
+                            @Override
+                            public Attributes transportReady(Attributes attributes) {
+                                return attributes.toBuilder()
+                                        .set(CLIENT, desk.newClient())
+                                        .build();
+                            }
+                        })
+                        .addServices(services)
+                        .build()
+                        .start()));
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) server.getListenSockets().getFirst();
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.shutdown().awaitTermination(LAST_WRITES_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        server.shutdownNow();
+    }
+
+    static Client clientOf(ServerCall<?, ?> call) {
+        return Objects.requireNonNull(call.getAttributes().get(CLIENT));
+    }
+
+    static @Nullable UUID pinnedBy(Metadata headers) {
+        return FromWire.uuid(
+                CallErrors.HISTORY.name(), Objects.requireNonNullElse(headers.get(CallErrors.HISTORY), ""));
+    }
+
+    static StatusRuntimeException toStatus(RuntimeException failure) {
+        if (failure instanceof DeclinedException) {
+            return Status.FAILED_PRECONDITION
+                    .withDescription(failure.getMessage())
+                    .asRuntimeException();
+        }
+        RuntimeException reason = Desk.explain(failure);
+        return reason instanceof InvalidRequestException invalid
+                ? CallErrors.toStatus(invalid)
+                : CallErrors.toStatus((UnavailableException) reason);
+    }
+}

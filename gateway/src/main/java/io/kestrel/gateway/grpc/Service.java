@@ -1,0 +1,217 @@
+package io.kestrel.gateway.grpc;
+
+import com.google.protobuf.Message;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.KnownLength;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.protocol.CallErrors;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the methods of one gRPC service. Requests arrive as bytes and are parsed here, because gRPC's own parsing would
+ * answer bad bytes with an unexplained internal error.
+ */
+public final class Service {
+    /** An answer that leaves at the very deadline arrives after it, so the store is given a little less. */
+    private static final Duration LARGEST_DEADLINE_MARGIN = Duration.ofMillis(50);
+
+    private final ServiceDescriptor descriptor;
+    private final Desk desk;
+    private final Function<RuntimeException, StatusRuntimeException> toStatus;
+    private final List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
+
+    public interface Unary<Q, A> {
+        A answer(Q request, Call call);
+    }
+
+    public interface Streaming<Q, A> {
+        void answer(Q request, Call call, Consumer<A> out);
+    }
+
+    public Service(
+            ServiceDescriptor descriptor, Desk desk, Function<RuntimeException, StatusRuntimeException> toStatus) {
+        this.descriptor = descriptor;
+        this.desk = desk;
+        this.toStatus = toStatus;
+    }
+
+    public <Q extends Message, A> Service unary(MethodDescriptor<Q, A> method, Unary<Q, A> body) {
+        return streaming(method, (request, call, out) -> out.accept(body.answer(request, call)));
+    }
+
+    /** For a method whose answer has room for a failure. */
+    public <Q extends Message, A> Service unary(
+            MethodDescriptor<Q, A> method, Unary<Q, A> body, Function<RuntimeException, A> onFailure) {
+        return bind(method, (request, call, out) -> out.accept(body.answer(request, call)), onFailure);
+    }
+
+    public <Q extends Message, A> Service streaming(MethodDescriptor<Q, A> method, Streaming<Q, A> body) {
+        return bind(method, body, null);
+    }
+
+    <A> Service raw(MethodDescriptor<?, A> method, ServerCallHandler<byte[], A> handler) {
+        methods.add(ServerMethodDefinition.create(
+                method.toBuilder(new Bytes(), method.getResponseMarshaller()).build(), handler));
+        return this;
+    }
+
+    public ServerServiceDefinition build() {
+        var rebound = ServiceDescriptor.newBuilder(descriptor.getName())
+                .setSchemaDescriptor(descriptor.getSchemaDescriptor());
+        methods.forEach(method -> rebound.addMethod(method.getMethodDescriptor()));
+        var definition = ServerServiceDefinition.builder(rebound.build());
+        methods.forEach(definition::addMethod);
+        return definition.build();
+    }
+
+    private <Q extends Message, A> Service bind(
+            MethodDescriptor<Q, A> method, Streaming<Q, A> body, @Nullable Function<RuntimeException, A> onFailure) {
+        Q prototype = Objects.requireNonNull(
+                ((MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller()).getMessagePrototype());
+        return raw(method, (grpc, headers) -> {
+            grpc.request(1);
+            return new OneRequest<>(grpc, headers, prototype, body, onFailure);
+        });
+    }
+
+    private static Duration timeout() {
+        Deadline deadline = Context.current().getDeadline();
+        if (deadline == null) return Desk.DEFAULT_TIMEOUT;
+        long nanos = Math.max(0, deadline.timeRemaining(TimeUnit.NANOSECONDS));
+        return Duration.ofNanos(nanos - Math.min(nanos / 10, LARGEST_DEADLINE_MARGIN.toNanos()));
+    }
+
+    private final class OneRequest<Q extends Message, A> extends ServerCall.Listener<byte[]> {
+        private final ServerCall<byte[], A> grpc;
+        private final Metadata headers;
+        private final Q prototype;
+        private final Streaming<Q, A> body;
+        private final @Nullable Function<RuntimeException, A> onFailure;
+        private final Call call;
+        private boolean received;
+        private boolean sentHeaders;
+
+        OneRequest(
+                ServerCall<byte[], A> grpc,
+                Metadata headers,
+                Q prototype,
+                Streaming<Q, A> body,
+                @Nullable Function<RuntimeException, A> onFailure) {
+            this.grpc = grpc;
+            this.headers = headers;
+            this.prototype = prototype;
+            this.body = body;
+            this.onFailure = onFailure;
+            this.call = new Call(desk, GrpcDoor.clientOf(grpc), timeout(), grpc::isReady);
+        }
+
+        @Override
+        public void onMessage(byte[] bytes) {
+            received = true;
+            try {
+                call.admit(bytes.length);
+            } catch (UnavailableException e) {
+                fail(e);
+                return;
+            }
+            call.start(() -> serve(bytes));
+        }
+
+        @Override
+        public void onHalfClose() {
+            if (!received) fail(InvalidRequestException.malformed("request", "is missing; send one message"));
+        }
+
+        @Override
+        public void onReady() {
+            call.wake();
+        }
+
+        @Override
+        public void onCancel() {
+            call.end();
+        }
+
+        @Override
+        public void onComplete() {
+            call.end();
+        }
+
+        private void serve(byte[] bytes) {
+            try {
+                call.requireHistory(GrpcDoor.pinnedBy(headers));
+                body.answer(Decoder.parse(prototype, bytes, 0, bytes.length), call, this::send);
+            } catch (RuntimeException e) {
+                fail(e);
+                return;
+            }
+            grpc.close(Status.OK, new Metadata());
+        }
+
+        private void fail(RuntimeException failure) {
+            if (onFailure != null) {
+                send(onFailure.apply(failure));
+                grpc.close(Status.OK, new Metadata());
+                return;
+            }
+            StatusRuntimeException status = toStatus.apply(failure);
+            grpc.close(status.getStatus(), Objects.requireNonNullElseGet(status.getTrailers(), Metadata::new));
+        }
+
+        private void send(A answer) {
+            if (!sentHeaders) {
+                sentHeaders = true;
+                var metadata = new Metadata();
+                UUID history = call.history();
+                if (history != null) metadata.put(CallErrors.HISTORY, history.toString());
+                grpc.sendHeaders(metadata);
+            }
+            grpc.sendMessage(answer);
+        }
+    }
+
+    private static final class Bytes implements MethodDescriptor.Marshaller<byte[]> {
+        @Override
+        public InputStream stream(byte[] value) {
+            return new ByteArrayInputStream(value);
+        }
+
+        @Override
+        public byte[] parse(InputStream stream) {
+            try {
+                if (!(stream instanceof KnownLength)) return stream.readAllBytes();
+                byte[] bytes = new byte[stream.available()];
+                stream.readNBytes(bytes, 0, bytes.length);
+                return bytes;
+            } catch (IOException e) {
+                throw Status.INVALID_ARGUMENT
+                        .withDescription("the message cannot be read: " + e.getMessage())
+                        .asRuntimeException();
+            }
+        }
+    }
+}

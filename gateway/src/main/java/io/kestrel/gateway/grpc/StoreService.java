@@ -1,0 +1,109 @@
+package io.kestrel.gateway.grpc;
+
+import io.grpc.ServerServiceDefinition;
+import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.door.Transport;
+import io.kestrel.model.Append;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Selection;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.Snapshot;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.util.function.Consumer;
+
+/** {@code kestrel.v1.Store}. */
+final class StoreService {
+    /** Most gRPC clients accept 4 MiB a message unless they are told otherwise. */
+    private static final int PAGE_BYTES = 1 << 20;
+
+    private StoreService() {}
+
+    static ServerServiceDefinition bind(Desk desk, Transport transport) {
+        var status = new RecentStatus(desk.store());
+        return new Service(StoreGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
+                .raw(
+                        StoreGrpc.getExchangeMethod(),
+                        (call, headers) -> new Exchange(call, transport.currentLoop(), desk, status).open(headers))
+                .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
+                .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))
+                .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
+                .streaming(StoreGrpc.getScanMethod(), StoreService::scan)
+                .streaming(StoreGrpc.getSubscribeMethod(), StoreService::subscribe)
+                .build();
+    }
+
+    private static Wire.AppendResult append(Wire.Append request, Call call) {
+        Append append = FromWire.append(request);
+        Wire.AppendResult result = ToWire.appendResult(call.append(append));
+        return request.getKey().isEmpty()
+                ? result.toBuilder().setKey(append.key()).build()
+                : result;
+    }
+
+    private static Wire.AppendResult notAppended(RuntimeException failure) {
+        return ToWire.appendResult(
+                switch (failure) {
+                    case InvalidRequestException invalid -> invalid.answer();
+                    case UnavailableException unavailable -> unavailable.asRefusal();
+                    default -> Desk.unknownAfter(failure);
+                });
+    }
+
+    private static Wire.KeyLookup lookUp(Wire.LookUp request, Call call) {
+        FromWire.requireKnownFields(request);
+        return ToWire.keyLookup(
+                call.lookUp(request.getKey(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
+    }
+
+    private static void scan(Wire.ScanRequest request, Call call, Consumer<Wire.Page> out) {
+        FromWire.requireKnownFields(request);
+        call.requireHistory(FromWire.uuid("history", request.getHistory()));
+        Selection selection = FromWire.selection(request.getSelection());
+        Limits.validate(selection.query());
+        Snapshot snapshot = call.snapshot(FromWire.consistency(request.hasAtLeast(), request.getAtLeast()));
+        var page = Wire.Page.newBuilder().setHead(snapshot.head().value()).setHistory(ToWire.uuid(call.history()));
+        if (selection.mode() == Selection.Mode.COUNT) {
+            out.accept(
+                    page.setMatches(ToWire.matches(snapshot.select(selection))).build());
+            return;
+        }
+        call.scan(
+                snapshot,
+                selection,
+                (events, truncated) -> Pieces.split(events, PAGE_BYTES, ToWire::storedEvent, (piece, last) -> {
+                    out.accept(page.setMatches(Wire.Matches.newBuilder()
+                                    .addAllEvents(piece)
+                                    .setCount(piece.size())
+                                    .setTruncated(last && truncated))
+                            .build());
+                    page.clearHistory();
+                }));
+    }
+
+    private static void subscribe(Wire.SubscribeRequest request, Call call, Consumer<Wire.Delivery> out) {
+        FromWire.requireKnownFields(request);
+        call.requireHistory(FromWire.uuid("history", request.getHistory()));
+        Position after = FromWire.position("after", request.getAfter());
+        call.subscribe(
+                FromWire.query(request.getQuery()),
+                after,
+                () -> out.accept(Wire.Delivery.newBuilder()
+                        .setThrough(after.value())
+                        .setHistory(ToWire.uuid(call.history()))
+                        .build()),
+                delivery -> Pieces.split(delivery.events(), PAGE_BYTES, ToWire::storedEvent, (piece, last) -> {
+                    long through =
+                            last ? delivery.through().value() : piece.getLast().getPosition();
+                    out.accept(Wire.Delivery.newBuilder()
+                            .addAllEvents(piece)
+                            .setThrough(through)
+                            .build());
+                }));
+    }
+}

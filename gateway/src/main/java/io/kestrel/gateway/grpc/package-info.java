@@ -1,0 +1,2 @@
+/** The gRPC door. */
+package io.kestrel.gateway.grpc;

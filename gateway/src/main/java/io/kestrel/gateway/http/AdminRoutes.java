@@ -1,0 +1,85 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.DeclinedException;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.Administration;
+import io.kestrel.node.EventStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The routes for operators. A node serves them before it is ready, since some are how it becomes ready. */
+final class AdminRoutes {
+    static final String STATUS = "/v1/status";
+
+    private AdminRoutes() {}
+
+    static List<Route> all(EventStore store, Administration admin) {
+        return List.of(
+                Route.get(STATUS, (_, _, response) -> status(store.status(), response)),
+                Route.post("/v1/admin/init", (request, _, response) -> {
+                    arguments(request);
+                    UUID history = DeclinedException.await(admin.found());
+                    response.json(out -> out.object(() -> out.field("history", history)));
+                }),
+                step(
+                        "add-voter",
+                        given -> admin.addVoter(required(given, "id"), required(given, "peer")),
+                        "id",
+                        "peer"),
+                step("remove-voter", given -> admin.removeVoter(required(given, "id")), "id"),
+                step("transfer-leader", given -> admin.transferLeadership(given.get("id")), "id"),
+                step("vouch", _ -> admin.vouch()));
+    }
+
+    private static void status(NodeStatus status, Response response) {
+        response.json(out -> out.object(() -> out.field("node", status.node())
+                .field("role", status.role().name().toLowerCase(Locale.ROOT))
+                .field("ready", status.ready())
+                .field("leader", status.leader())
+                .field("head", status.head())
+                .field("term", status.term())
+                .field("history", status.history())
+                .field("waitingFor", status.waitingFor())
+                .name("members")
+                .array(() -> status.members().forEach(member -> member(member, out)))
+                .field("details", status.details())));
+    }
+
+    private static void member(Member member, JsonOut out) {
+        out.object(() -> out.field("id", member.id())
+                .field("peer", member.peerAddress())
+                .field("grpc", member.grpcAddress())
+                .field("http", member.httpAddress())
+                .field("voter", member.voter()));
+    }
+
+    private static Route step(
+            String name, Function<Map<String, String>, CompletableFuture<Void>> action, String... fields) {
+        return Route.post("/v1/admin/" + name, (request, _, response) -> {
+            DeclinedException.await(action.apply(arguments(request, fields)));
+            response.json(out -> out.object(() -> {}));
+        });
+    }
+
+    private static Map<String, String> arguments(Request request, String... fields) {
+        if (!request.hasBody()) return Map.of();
+        return request.json(in -> {
+            Map<String, String> given = new HashMap<>();
+            for (String field : in.fields(fields)) given.put(field, in.string());
+            return given;
+        });
+    }
+
+    private static String required(Map<String, String> given, String field) {
+        String value = given.getOrDefault(field, "");
+        if (value.isEmpty()) throw InvalidRequestException.malformed(field, "is missing or empty");
+        return value;
+    }
+}

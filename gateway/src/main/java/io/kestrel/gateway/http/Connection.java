@@ -1,0 +1,136 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.door.Client;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One HTTP connection, on its event loop. It serves a request at a time, and reads no further while another waits. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final long MOST_DISCARDED_BYTES = 8L * Upload.LARGEST_BODY_BYTES;
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    private final Channel channel;
+    private final Desk desk;
+    private final Router router;
+    private final Client client;
+    private final Queue<Upload> waiting = new ArrayDeque<>();
+
+    private @Nullable Upload arriving;
+    /** The request after which the connection closes, because what follows it cannot be read. */
+    private @Nullable Upload last;
+
+    private @Nullable Call call;
+    private boolean answering;
+
+    Connection(Channel channel, Desk desk, Router router) {
+        this.channel = channel;
+        this.desk = desk;
+        this.router = router;
+        this.client = desk.newClient();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) throws IOException {
+        if (last != null) return;
+        if (part instanceof HttpRequest head) arriving = new Upload(head, client.bytes());
+        Upload upload = arriving;
+        if (upload == null) return;
+        if (part.decoderResult().isFailure()) {
+            upload.reject(InvalidRequestException.malformed(
+                    "request",
+                    "is not valid HTTP/1.1, or its URL or headers are too long. gRPC is on the node's other port"));
+            last = upload;
+        } else if (part instanceof HttpRequest head && HttpUtil.is100ContinueExpected(head)) {
+            if (upload.isRejected()) last = upload;
+            else if (!answering)
+                context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        } else if (part instanceof HttpContent content) {
+            upload.add(content.content());
+            if (upload.receivedBytes() > MOST_DISCARDED_BYTES) last = upload;
+        }
+        if (last != null || part instanceof LastHttpContent) {
+            arriving = null;
+            waiting.add(upload);
+            serveNext();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (call != null) call.wake();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (call != null) call.end();
+        if (arriving != null) arriving.release();
+        waiting.forEach(Upload::release);
+        waiting.clear();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && !answering) context.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+        context.close();
+    }
+
+    private void serveNext() {
+        Upload next = answering ? null : waiting.poll();
+        channel.config().setAutoRead(waiting.isEmpty());
+        if (next == null) return;
+        answering = true;
+        // An HTTP/1.0 client knows no chunks, so only the close can end a long answer.
+        boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
+        boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
+        var response = new Response(channel, modern, written -> written.addListener(_ -> onAnswered(keepOpen)));
+        if (!keepOpen) response.header("Connection", "close");
+        try {
+            Request request = next.finish();
+            Call started = new Call(desk, client, request.timeout(), channel::isWritable);
+            // An operator needs the status most when the node is overloaded.
+            if (!request.path().equals(AdminRoutes.STATUS)) started.admit(request.bodyBytes());
+            response.paceBy(started);
+            call = started;
+            started.start(() -> router.serve(request, started, response));
+        } catch (InvalidRequestException | UnavailableException e) {
+            Answers.sendFailure(response, e);
+        }
+    }
+
+    private void onAnswered(boolean keepOpen) {
+        if (call != null) call.end();
+        call = null;
+        if (!keepOpen) {
+            channel.close();
+            return;
+        }
+        answering = false;
+        // Not inline: a long run of pipelined requests that are all turned away would recurse.
+        if (!waiting.isEmpty()) channel.eventLoop().execute(this::serveNext);
+    }
+}

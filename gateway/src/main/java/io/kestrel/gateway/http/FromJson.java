@@ -1,0 +1,205 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Keys;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import io.kestrel.protocol.FromWire;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the bodies of the {@code /v1} routes. {@link Limits} are checked afterwards. */
+public final class FromJson {
+    /**
+     * @param several whether the body listed its selections under {@code queries}, which changes the answer's shape
+     */
+    record ReadRequest(List<Selection> selections, boolean several, Reach reach) {}
+
+    private FromJson() {}
+
+    /** An append without a key is given a new one. */
+    static Append append(JsonIn in) {
+        List<Event> events = List.of();
+        Condition condition = Condition.NONE;
+        String key = null;
+        boolean wantsMissed = false;
+        for (String field : in.fields("events", "condition", "key", "wantsMissed")) {
+            switch (field) {
+                case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
+                case "condition" -> condition = condition(in);
+                case "key" -> key = in.string();
+                default -> wantsMissed = in.flag();
+            }
+        }
+        return new Append(events, condition, key == null ? Keys.next() : key, wantsMissed);
+    }
+
+    static Group group(JsonIn in) {
+        Condition shared = Condition.NONE;
+        List<Append> members = List.of();
+        for (String field : in.fields("shared", "members")) {
+            if (field.equals("shared")) shared = condition(in);
+            else members = in.list(Limits.EVENTS_PER_APPEND, FromJson::append);
+        }
+        return new Group(shared, members);
+    }
+
+    static ReadRequest read(JsonIn in) {
+        return read(
+                in,
+                new SelectionFields(),
+                "query",
+                "after",
+                "before",
+                "limit",
+                "backwards",
+                "queries",
+                "consistency",
+                "atLeast");
+    }
+
+    static ReadRequest count(JsonIn in) {
+        var counted = new SelectionFields();
+        counted.count = true;
+        return read(in, counted, "query", "after", "before", "consistency", "atLeast");
+    }
+
+    public static Query query(JsonIn in) {
+        List<Query.Item> items = List.of();
+        for (String _ : in.fields("items")) items = in.list(Limits.QUERY_ITEMS, FromJson::item);
+        return new Query(items);
+    }
+
+    public static Event event(JsonIn in) {
+        String type = "";
+        List<String> tags = List.of();
+        Data data = null;
+        UUID id = null;
+        Map<String, String> metadata = Map.of();
+        for (String field : in.fields("type", "tags", "data", "dataBase64", "id", "metadata")) {
+            switch (field) {
+                case "type" -> type = in.string();
+                case "tags" -> tags = in.strings();
+                case "id" -> id = uuid(in);
+                case "metadata" -> metadata = in.stringMap(Limits.METADATA_ENTRIES);
+                default -> {
+                    if (data != null) throw in.malformed("cannot be given twice; use either data or dataBase64");
+                    data = field.equals("data") ? Data.of(in.string()) : base64(in);
+                }
+            }
+        }
+        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata);
+    }
+
+    private static ReadRequest read(JsonIn in, SelectionFields single, String... known) {
+        List<Selection> several = null;
+        Boolean fresh = null;
+        Position atLeast = null;
+        for (String field : in.fields(known)) {
+            switch (field) {
+                case "queries" -> several = in.list(Limits.QUERY_ITEMS, FromJson::selection);
+                case "consistency" -> fresh = Reach.isFresh(in.string());
+                case "atLeast" -> atLeast = in.position();
+                default -> single.read(field, in);
+            }
+            if (several != null && single.given) {
+                throw in.malformed(
+                        "cannot be used here; with queries, each entry has its own query, after, before, limit and backwards");
+            }
+        }
+        return new ReadRequest(
+                several == null ? List.of(single.selection()) : several, several != null, Reach.of(fresh, atLeast));
+    }
+
+    private static Selection selection(JsonIn in) {
+        var fields = new SelectionFields();
+        for (String field : in.fields("query", "after", "before", "limit", "backwards", "count"))
+            fields.read(field, in);
+        return fields.selection();
+    }
+
+    private static Condition condition(JsonIn in) {
+        return new Condition(in.list(Limits.QUERY_ITEMS, FromJson::clause));
+    }
+
+    private static Clause clause(JsonIn in) {
+        Query query = null;
+        Position after = Position.START;
+        long tolerate = 0;
+        for (String field : in.fields("query", "after", "tolerate")) {
+            switch (field) {
+                case "query" -> query = query(in);
+                case "after" -> after = in.position();
+                default -> tolerate = in.wholeNumber();
+            }
+        }
+        if (query == null) throw in.malformed("has no query; give it one, or {\"items\":[]} to match every event");
+        return new Clause(query, after, tolerate);
+    }
+
+    private static Query.Item item(JsonIn in) {
+        List<String> types = List.of();
+        List<String> tags = List.of();
+        for (String field : in.fields("types", "tags")) {
+            if (field.equals("types")) types = in.strings();
+            else tags = in.strings();
+        }
+        return new Query.Item(types, tags);
+    }
+
+    private static @Nullable UUID uuid(JsonIn in) {
+        String text = in.string();
+        try {
+            return FromWire.uuid("id", text);
+        } catch (InvalidRequestException e) {
+            throw in.malformed(e.answer().message());
+        }
+    }
+
+    private static Data base64(JsonIn in) {
+        String text = in.string();
+        try {
+            return Data.wrap(Base64.getDecoder().decode(text));
+        } catch (IllegalArgumentException e) {
+            throw in.malformed("is not base64; use the standard alphabet with no line breaks");
+        }
+    }
+
+    private static final class SelectionFields {
+        private Selection selection = Selection.events(Query.ALL);
+        private boolean count;
+        private boolean given;
+
+        void read(String field, JsonIn in) {
+            given = true;
+            Selection s = selection;
+            switch (field) {
+                case "query" -> selection = new Selection(query(in), s.after(), s.before(), s.mode(), s.limit());
+                case "after" -> selection = s.after(in.position());
+                case "before" -> selection = s.before(in.position());
+                case "limit" -> selection = s.limit(in.wholeNumber());
+                case "backwards" -> selection = in.flag() ? s.backwards() : s;
+                default -> count = in.flag();
+            }
+        }
+
+        Selection selection() {
+            return count
+                    ? Selection.count(selection.query())
+                            .after(selection.after())
+                            .before(selection.before())
+                    : selection;
+        }
+    }
+}

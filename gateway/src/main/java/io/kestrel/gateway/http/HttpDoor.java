@@ -1,0 +1,72 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.door.Transport;
+import io.kestrel.node.Administration;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Listens for HTTP. */
+public final class HttpDoor implements AutoCloseable {
+    /** A subscription's query travels in its URL. */
+    private static final int LONGEST_URL_BYTES = 256 << 10;
+
+    private static final int LONGEST_HEADERS_BYTES = 32 << 10;
+    private static final int IDLE_SECONDS = 300;
+
+    private final Channel listener;
+
+    private HttpDoor(Channel listener) {
+        this.listener = listener;
+    }
+
+    public static HttpDoor open(InetSocketAddress address, Transport transport, Desk desk, Administration admin) {
+        List<Route> routes = new ArrayList<>(StoreRoutes.all());
+        routes.addAll(AdminRoutes.all(desk.store(), admin));
+        Router router = new Router(routes);
+        var limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(LONGEST_URL_BYTES)
+                .setMaxHeaderSize(LONGEST_HEADERS_BYTES)
+                .setMaxChunkSize(64 << 10);
+        ServerBootstrap server = new ServerBootstrap()
+                .group(transport.loops())
+                .channel(transport.serverChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline()
+                                .addLast(
+                                        new IdleStateHandler(0, 0, IDLE_SECONDS),
+                                        new HttpServerCodec(limits),
+                                        new Connection(channel, desk, router));
+                    }
+                });
+        return new HttpDoor(Transport.bind("HTTP", address, () -> {
+            ChannelFuture bound = server.bind(address).awaitUninterruptibly();
+            if (!bound.isSuccess()) throw new IOException(bound.cause());
+            return bound.channel();
+        }));
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Open connections close with the event loops. */
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,203 @@
+package io.kestrel.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A strict cursor over a JSON request. It reads only what its caller expects next, so nothing is coerced or skipped and
+ * no nesting goes deeper than the schema. Every fault becomes an {@link InvalidRequestException} that names the field.
+ * A field that is {@code null} counts as absent.
+ */
+public final class JsonIn {
+    private static final int MOST_TOKENS =
+            Limits.EVENTS_PER_APPEND * (Limits.TAGS_PER_EVENT + 2 * Limits.METADATA_ENTRIES + 32);
+    private static final int LONGEST_ECHO = 200;
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxTokenCount(MOST_TOKENS)
+                    .maxStringLength(2 * Limits.DATA_BYTES)
+                    .build())
+            .build();
+
+    private final JsonParser parser;
+    private final String name;
+
+    private JsonIn(JsonParser parser, String name) {
+        this.parser = parser;
+        this.name = name;
+    }
+
+    /** @param name what to call the whole document in a message */
+    public static <T> T parse(String name, byte[] json, Function<JsonIn, T> reader) {
+        // Given bytes, Jackson would guess at UTF-16 and let overlong UTF-8 through.
+        var text = new InputStreamReader(new ByteArrayInputStream(json), StandardCharsets.UTF_8.newDecoder());
+        try (JsonParser parser = FACTORY.createParser(text)) {
+            JsonIn in = new JsonIn(parser, name);
+            in.advance();
+            T value = reader.apply(in);
+            if (in.advance() != null) throw in.malformed("has more after its JSON value; send just one");
+            return value;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Enters an object, and yields the name of each field with the cursor on its value. Any other name is Invalid. */
+    public Iterable<String> fields(String... known) {
+        expect(JsonToken.START_OBJECT, "an object with the fields " + String.join(", ", known));
+        return () -> new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                while (advance() != JsonToken.END_OBJECT) {
+                    if (!Arrays.asList(known).contains(fieldName())) {
+                        throw malformed(
+                                "is not a known field; use " + (known.length == 0 ? "none" : String.join(", ", known)));
+                    }
+                    if (advance() != JsonToken.VALUE_NULL) return true;
+                }
+                return false;
+            }
+
+            @Override
+            public String next() {
+                return fieldName();
+            }
+        };
+    }
+
+    public <T> List<T> list(int most, Function<JsonIn, T> element) {
+        expect(JsonToken.START_ARRAY, "a list, as in [...]");
+        List<T> list = new ArrayList<>();
+        while (advance() != JsonToken.END_ARRAY) {
+            if (list.size() == most) throw tooLarge("is one too many; the list may hold " + most);
+            list.add(element.apply(this));
+        }
+        return list;
+    }
+
+    public List<String> strings() {
+        return list(Limits.QUERY_NAMES, JsonIn::string);
+    }
+
+    public Map<String, String> stringMap(int most) {
+        expect(JsonToken.START_OBJECT, "an object of strings");
+        Map<String, String> map = new HashMap<>();
+        while (advance() != JsonToken.END_OBJECT) {
+            if (map.size() == most) throw tooLarge("is one too many; there may be " + most);
+            advance();
+            map.put(fieldName(), string());
+        }
+        return map;
+    }
+
+    public String string() {
+        expect(JsonToken.VALUE_STRING, "a string");
+        try {
+            String text = parser.getText();
+            if (hasLoneSurrogate(text)) throw malformed("holds half of a surrogate pair; send valid Unicode");
+            return text;
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+    }
+
+    public long wholeNumber() {
+        String wanted = "a whole number from 0 to " + Long.MAX_VALUE;
+        expect(JsonToken.VALUE_NUMBER_INT, wanted);
+        try {
+            if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER || parser.getLongValue() < 0) {
+                throw malformed("must be " + wanted);
+            }
+            return parser.getLongValue();
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+    }
+
+    public Position position() {
+        return Position.of(wholeNumber());
+    }
+
+    public boolean flag() {
+        if (parser.currentToken() == JsonToken.VALUE_FALSE) return false;
+        expect(JsonToken.VALUE_TRUE, "true or false");
+        return true;
+    }
+
+    public InvalidRequestException malformed(String message) {
+        return InvalidRequestException.malformed(path(), message);
+    }
+
+    private InvalidRequestException tooLarge(String message) {
+        return InvalidRequestException.tooLarge(path(), message);
+    }
+
+    private String fieldName() {
+        return parser.getParsingContext().getCurrentName();
+    }
+
+    private void expect(JsonToken token, String wanted) {
+        if (parser.currentToken() != token) throw malformed("must be " + wanted);
+    }
+
+    private @Nullable JsonToken advance() {
+        try {
+            return parser.nextToken();
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+    }
+
+    private InvalidRequestException unreadable(IOException cause) {
+        return switch (cause) {
+            case CharacterCodingException _ ->
+                InvalidRequestException.malformed(name, "is not valid UTF-8; send binary data as dataBase64");
+            case StreamConstraintsException _ -> tooLarge("is far over the limits; make it smaller");
+            case JsonProcessingException syntax ->
+                malformed("is not valid JSON: " + shortened(syntax.getOriginalMessage()));
+            default -> throw new UncheckedIOException(cause);
+        };
+    }
+
+    private String path() {
+        var path = new StringBuilder();
+        for (JsonStreamContext at = parser.getParsingContext(); !at.inRoot(); at = at.getParent()) {
+            if (at.inArray() && at.hasCurrentIndex()) path.insert(0, "[" + at.getCurrentIndex() + "]");
+            if (at.inObject() && at.hasCurrentName()) path.insert(0, "." + shortened(at.getCurrentName()));
+        }
+        return path.isEmpty() || path.charAt(0) == '[' ? name + path : path.substring(1);
+    }
+
+    private static String shortened(String text) {
+        return text.length() > LONGEST_ECHO ? text.substring(0, LONGEST_ECHO) + "..." : text;
+    }
+
+    private static boolean hasLoneSurrogate(String text) {
+        return text.codePoints().anyMatch(c -> c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE);
+    }
+}

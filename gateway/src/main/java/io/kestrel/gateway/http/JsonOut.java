@@ -1,0 +1,121 @@
+package io.kestrel.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.StoredEvent;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Writes JSON to a response as it goes, so that a body of any length needs no more than a buffer. */
+public final class JsonOut {
+    // Always three decimals, so that timestamps sort as text too.
+    private static final DateTimeFormatter TIMESTAMP = DateTimeFormatter.ofPattern(
+                    "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
+            .build()
+            .setRootValueSeparator("");
+
+    private final JsonGenerator json;
+
+    private interface Write {
+        void run() throws IOException;
+    }
+
+    JsonOut(OutputStream out) {
+        try {
+            json = FACTORY.createGenerator(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public JsonOut object(Runnable fields) {
+        write(json::writeStartObject);
+        fields.run();
+        return write(json::writeEndObject);
+    }
+
+    public JsonOut array(Runnable elements) {
+        write(json::writeStartArray);
+        elements.run();
+        return write(json::writeEndArray);
+    }
+
+    public JsonOut name(String name) {
+        return write(() -> json.writeFieldName(name));
+    }
+
+    /** Takes null, a string, a number, a boolean, or a list or map of these. Anything else is written as its text. */
+    public JsonOut field(String name, @Nullable Object value) {
+        return name(name).value(value);
+    }
+
+    /** The fields of an event, without its position. */
+    public JsonOut eventFields(Event event) {
+        field("type", event.type()).field("tags", event.tags());
+        byte[] data = event.data().sharedArray();
+        if (UnsafeByteOperations.unsafeWrap(data).isValidUtf8())
+            name("data").write(() -> json.writeUTF8String(data, 0, data.length));
+        else field("dataBase64", Base64.getEncoder().encodeToString(data));
+        if (event.id() != null) field("id", event.id());
+        if (!event.metadata().isEmpty()) field("metadata", new TreeMap<>(event.metadata()));
+        return this;
+    }
+
+    JsonOut event(StoredEvent stored) {
+        return object(() -> field("position", stored.position())
+                .eventFields(stored.event())
+                .field("timestamp", TIMESTAMP.format(stored.timestamp())));
+    }
+
+    JsonOut raw(String text) {
+        return write(() -> json.writeRaw(text));
+    }
+
+    void flush() {
+        write(json::flush);
+    }
+
+    void close() {
+        write(json::close);
+    }
+
+    private JsonOut value(@Nullable Object value) {
+        return switch (value) {
+            case null -> write(json::writeNull);
+            case Position position -> write(() -> json.writeNumber(position.value()));
+            case Boolean flag -> write(() -> json.writeBoolean(flag));
+            case Double fraction -> write(() -> json.writeNumber(fraction));
+            case Float fraction -> write(() -> json.writeNumber(fraction));
+            case Number whole -> write(() -> json.writeNumber(whole.longValue()));
+            case Collection<?> list -> array(() -> list.forEach(this::value));
+            case Map<?, ?> map -> object(() -> map.forEach((name, entry) -> field(String.valueOf(name), entry)));
+            default -> write(() -> json.writeString(value.toString()));
+        };
+    }
+
+    private JsonOut write(Write step) {
+        try {
+            step.run();
+            return this;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

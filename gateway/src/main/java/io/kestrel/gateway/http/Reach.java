@@ -1,0 +1,32 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How far a read over HTTP must reach. Unlike {@link Consistency}, it can ask to be fresh and at a position too. */
+record Reach(boolean fresh, Position atLeast) {
+    /** A position alone is enough, on any node. With neither given, the read is fresh. */
+    static Reach of(@Nullable Boolean fresh, @Nullable Position atLeast) {
+        return new Reach(fresh == null ? atLeast == null : fresh, atLeast == null ? Position.START : atLeast);
+    }
+
+    static boolean isFresh(String consistency) {
+        return switch (consistency) {
+            case "fresh" -> true;
+            case "any" -> false;
+            default -> throw InvalidRequestException.malformed("consistency", "must be \"fresh\" or \"any\"");
+        };
+    }
+
+    <T> T satisfy(Function<Consistency, T> ask, Function<T, Position> headOf) {
+        if (fresh) {
+            T answer = ask.apply(Consistency.FRESH);
+            if (!atLeast.isAfter(headOf.apply(answer))) return answer;
+        }
+        // A position beyond a fresh head is fresh too.
+        return ask.apply(Consistency.atLeast(atLeast));
+    }
+}

@@ -1,0 +1,129 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.Call;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.function.Consumer;
+
+/**
+ * The answer to one request. A short body leaves in one piece; a long one leaves in chunks, as fast as the client takes
+ * them. If it fails half way the connection is closed with no last chunk, so it cannot be mistaken for whole.
+ */
+public final class Response {
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    private final Channel channel;
+    private final boolean chunksAllowed;
+    private final Consumer<ChannelFuture> onLastWrite;
+    private final HttpHeaders headers = new DefaultHttpHeaders();
+    private final Body body = new Body();
+    private HttpResponseStatus status = HttpResponseStatus.OK;
+    private Runnable awaitWritable = () -> {};
+    private boolean begun;
+
+    Response(Channel channel, boolean chunksAllowed, Consumer<ChannelFuture> onLastWrite) {
+        this.channel = channel;
+        this.chunksAllowed = chunksAllowed;
+        this.onLastWrite = onLastWrite;
+    }
+
+    public void json(Consumer<JsonOut> content) {
+        json(HttpResponseStatus.OK, content);
+    }
+
+    public void bytes(String contentType, byte[] content) {
+        header("Content-Type", contentType);
+        body.write(content, 0, content.length);
+        finish();
+    }
+
+    void json(HttpResponseStatus newStatus, Consumer<JsonOut> content) {
+        if (begun) {
+            channel.close();
+            return;
+        }
+        status = newStatus;
+        body.buffer.reset();
+        header("Content-Type", "application/json");
+        JsonOut out = new JsonOut(body);
+        content.accept(out);
+        out.raw("\n").close();
+        finish();
+    }
+
+    /** Starts a body that never ends. */
+    JsonOut stream(String contentType) {
+        header("Content-Type", contentType);
+        header("Cache-Control", "no-cache");
+        return new JsonOut(body);
+    }
+
+    /** Sends what has been written so far. */
+    void flush() {
+        if (!begun) {
+            begun = true;
+            HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
+            if (chunksAllowed) HttpUtil.setTransferEncodingChunked(head, true);
+            channel.write(head);
+        }
+        channel.writeAndFlush(new DefaultHttpContent(body.take()));
+        awaitWritable.run();
+    }
+
+    void header(String name, Object value) {
+        headers.set(name, value);
+    }
+
+    void paceBy(Call call) {
+        awaitWritable = call::awaitWritable;
+    }
+
+    private void finish() {
+        ByteBuf rest = body.take();
+        if (begun) {
+            onLastWrite.accept(channel.writeAndFlush(new DefaultLastHttpContent(rest)));
+            return;
+        }
+        begun = true;
+        headers.setInt(HttpHeaderNames.CONTENT_LENGTH, rest.readableBytes());
+        onLastWrite.accept(channel.writeAndFlush(
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, rest, headers, EmptyHttpHeaders.INSTANCE)));
+    }
+
+    private final class Body extends OutputStream {
+        private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(256);
+
+        @Override
+        public void write(int b) {
+            buffer.write(b);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            if (buffer.size() >= CHUNK_BYTES) Response.this.flush();
+            buffer.write(bytes, offset, length);
+        }
+
+        ByteBuf take() {
+            ByteBuf bytes = Unpooled.wrappedBuffer(buffer.toByteArray());
+            buffer.reset();
+            return bytes;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.Call;
+import io.kestrel.protocol.FromWire;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Finds a request's route, and runs it or says why not. */
+final class Router {
+    private static final String HISTORY = "Kestrel-History";
+
+    private final Map<String, Route> routes = new TreeMap<>();
+
+    Router(List<Route> list) {
+        for (Route route : list) routes.put(route.path(), route);
+    }
+
+    void serve(Request request, Call call, Response response) {
+        try {
+            UUID history = call.history();
+            if (history != null) response.header(HISTORY, history);
+            Route route = routes.get(request.path());
+            if (route == null) {
+                Answers.sendError(
+                        response,
+                        HttpResponseStatus.NOT_FOUND,
+                        "not_found",
+                        "no such route; use one of " + String.join(", ", routes.keySet()));
+            } else if (!route.method().equals(request.method())) {
+                response.header("Allow", route.method());
+                Answers.sendError(
+                        response,
+                        HttpResponseStatus.METHOD_NOT_ALLOWED,
+                        "method_not_allowed",
+                        "use " + route.method() + " on " + route.path());
+            } else if (route.method().equals(HttpMethod.POST)
+                    && request.header("Sec-Fetch-Site").equals("cross-site")) {
+                // Any Content-Type is accepted, so any web page could otherwise post to a node on its reader's machine.
+                Answers.sendError(
+                        response,
+                        HttpResponseStatus.FORBIDDEN,
+                        "forbidden",
+                        "a page from another site may not post here");
+            } else {
+                request.requireOnlyParameters(route.parameters());
+                call.requireHistory(FromWire.uuid(HISTORY, request.header(HISTORY)));
+                route.handler().handle(request, call, response);
+            }
+        } catch (RuntimeException e) {
+            Answers.sendFailure(response, e);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.Call;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import io.kestrel.node.Snapshot;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The routes that append and read. */
+final class StoreRoutes {
+    private StoreRoutes() {}
+
+    static List<Route> all() {
+        return List.of(
+                Route.post("/v1/append", StoreRoutes::append),
+                Route.post("/v1/group", StoreRoutes::group),
+                Route.post("/v1/read", (request, call, response) -> read(request.json(FromJson::read), call, response)),
+                Route.post(
+                        "/v1/count", (request, call, response) -> read(request.json(FromJson::count), call, response)),
+                Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
+                Route.get("/v1/subscribe", EventStream::serve, "after", "query", "progress"));
+    }
+
+    private static void append(Request request, Call call, Response response) {
+        Append append = request.json(FromJson::append);
+        Answers.send(response, call.append(append), append.key());
+    }
+
+    private static void group(Request request, Call call, Response response) {
+        Group group = request.json(FromJson::group);
+        Answers.send(response, group, call.append(group));
+    }
+
+    private static void read(FromJson.ReadRequest read, Call call, Response response) {
+        List<Selection> selections = read.selections();
+        if (read.several()) Limits.validate(new Read(selections, Consistency.ANY));
+        else Limits.validate(selections.getFirst().query());
+        Snapshot snapshot = read.reach().satisfy(call::snapshot, Snapshot::head);
+        response.json(out -> out.object(() -> {
+            if (read.several()) {
+                out.name("results")
+                        .array(() -> selections.forEach(each -> out.object(() -> select(call, snapshot, each, out))));
+            } else {
+                select(call, snapshot, selections.getFirst(), out);
+            }
+            out.field("head", snapshot.head());
+        }));
+    }
+
+    private static void select(Call call, Snapshot snapshot, Selection selection, JsonOut out) {
+        if (selection.mode() == Selection.Mode.COUNT) {
+            out.field("count", snapshot.select(selection).count());
+            return;
+        }
+        var truncated = new AtomicBoolean();
+        out.name("events")
+                .array(() -> truncated.set(call.scan(snapshot, selection, (events, _) -> events.forEach(out::event))));
+        out.field("truncated", truncated.get());
+    }
+
+    private static void lookUp(Request request, Call call, Response response) {
+        String key = Objects.requireNonNullElse(request.parameter("key"), "");
+        String consistency = request.parameter("consistency");
+        Reach reach = Reach.of(consistency == null ? null : Reach.isFresh(consistency), request.position("atLeast"));
+        KeyLookup lookup = reach.satisfy(wanted -> call.lookUp(key, wanted), KeyLookup::head);
+        AppendResult.Committed committed = lookup.committed();
+        response.json(out -> out.object(() -> {
+            out.field("committed", committed != null);
+            if (committed != null) out.field("first", committed.first()).field("last", committed.last());
+            out.field("head", lookup.head());
+        }));
+    }
+}

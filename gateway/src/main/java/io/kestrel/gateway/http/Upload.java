@@ -1,0 +1,85 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.Budget;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request as it arrives. Its body is charged to the connection as it grows. One that is turned away is still read to
+ * its end, since most clients look at no answer before they have sent everything.
+ */
+final class Upload {
+    static final int LARGEST_BODY_BYTES = 32 << 20;
+
+    private final HttpRequest head;
+    private final Budget.Share share;
+    private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private long receivedBytes;
+    private long heldBytes;
+    private @Nullable RuntimeException rejection;
+
+    Upload(HttpRequest head, Budget.Share share) {
+        this.head = head;
+        this.share = share;
+        if (HttpUtil.getContentLength(head, 0L) > LARGEST_BODY_BYTES) rejection = tooLarge();
+    }
+
+    HttpRequest head() {
+        return head;
+    }
+
+    long receivedBytes() {
+        return receivedBytes;
+    }
+
+    boolean isRejected() {
+        return rejection != null;
+    }
+
+    void add(ByteBuf content) throws IOException {
+        receivedBytes += content.readableBytes();
+        if (rejection != null || !content.isReadable()) return;
+        // Asked for as a whole each time, so that it counts as the one request that it is.
+        release();
+        if (receivedBytes > LARGEST_BODY_BYTES) {
+            reject(tooLarge());
+        } else if (share.tryHold(receivedBytes)) {
+            heldBytes = receivedBytes;
+            content.readBytes(body, content.readableBytes());
+        } else {
+            reject(Desk.overloaded());
+        }
+    }
+
+    void reject(RuntimeException reason) {
+        rejection = reason;
+        body = new ByteArrayOutputStream(0);
+        release();
+    }
+
+    /** Throws the reason if the request was turned away. */
+    Request finish() {
+        release();
+        if (rejection != null) throw rejection;
+        return new Request(head, body.toByteArray());
+    }
+
+    void release() {
+        share.release(heldBytes);
+        heldBytes = 0;
+    }
+
+    private static InvalidRequestException tooLarge() {
+        return InvalidRequestException.tooLarge(
+                "body",
+                "is over %d bytes, and an append may hold %d; split it"
+                        .formatted(LARGEST_BODY_BYTES, Limits.APPEND_BYTES));
+    }
+}

@@ -1,0 +1,2 @@
+/** The HTTP and JSON door. */
+package io.kestrel.gateway.http;
