@@ -2,11 +2,13 @@ package io.kestrel.client;
 
 import io.grpc.ChannelCredentials;
 import io.kestrel.client.decision.Decider;
+import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class ClusterRoute extends Route {
     private static final int REVIEW_EVERY_TICKS = Loop.ticksIn(50);
     private static final int SHUN_TICKS = Loop.ticksIn(2_000);
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
+    private static final int FIND_HEAD_MILLIS = 900;
     private static final int FIRST_WAVE = 16;
 
     private final Members members;
@@ -32,6 +35,7 @@ final class ClusterRoute extends Route {
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
     private volatile @Nullable UUID history;
     private long leaderSinceTick;
+    private long findHeadAtTick;
 
     final Decider decider;
 
@@ -182,6 +186,13 @@ final class ClusterRoute extends Route {
     @Override
     void see(long position) {
         if (position > lastSeen.get()) lastSeen.set(position);
+    }
+
+    @Override
+    void findHead() {
+        if (loop.ticks() < findHeadAtTick) return;
+        findHeadAtTick = loop.ticks() + Loop.ticksIn(FIND_HEAD_MILLIS);
+        read(Read.of(), System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
     }
 
     @Override

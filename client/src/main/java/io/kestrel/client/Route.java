@@ -77,6 +77,9 @@ abstract class Route {
 
     void see(long position) {}
 
+    /** A subscription stands still. Only a fresh head can tell a quiet log from a node that is cut off. */
+    void findHead() {}
+
     long lastSeen() {
         return 0;
     }

@@ -106,6 +106,7 @@ public final class Subscription implements AutoCloseable {
             Delivery delivery = FromWire.delivery(message);
             advanced = delivery.through().isAfter(through);
             if (advanced) through = delivery.through();
+            else route.findHead();
             route.see(delivery.through().value());
             return delivery;
         }

@@ -1,0 +1,219 @@
+package io.kestrel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class AppendTest {
+    private static final Append SALE =
+            Append.of(Event.of("SeatSold", "seat:A1")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")));
+    private static final Refused BUSY = new Refused("busy", Duration.ofMillis(20));
+
+    private final FakeCluster cluster = new FakeCluster(3);
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void findsTheLeaderFromAFollowersAddress() {
+        KestrelClient client = cluster.connect(2);
+        FakeCluster.await(() -> client.stats().leaderChanges() == 1);
+
+        assertThat(client.append(SALE)).isEqualTo(new Committed(Position.of(1), Position.of(1), false));
+        assertThat(cluster.nodes.get(0).appends).hasValue(1);
+    }
+
+    @Test
+    void settlesUnknownBySendingTheVerySameRequest() {
+        cluster.onAppend = group -> {
+            cluster.onAppend = cluster.log::append;
+            cluster.log.append(group);
+            return group.answerAll(new Unknown("lost the lead"));
+        };
+
+        assertThat(cluster.connectAndSettle().append(SALE))
+                .isEqualTo(new Committed(Position.of(1), Position.of(1), true));
+        assertThat(cluster.received(Wire.Request::hasAppend))
+                .map(Wire.Request::getAppend)
+                .containsExactly(ToWire.append(SALE), ToWire.append(SALE));
+    }
+
+    @Test
+    void aLaterRefusalDoesNotUndoUnknown() {
+        cluster.onAppend = group -> {
+            cluster.onAppend = again -> again.answerAll(BUSY);
+            return group.answerAll(new Unknown("lost the lead"));
+        };
+        KestrelClient client = cluster.connectAndSettle();
+        var answer = client.async().append(SALE);
+        FakeCluster.await(() -> client.stats().resends() >= 3);
+        client.close();
+
+        assertThat(answer.join()).isInstanceOf(Unknown.class);
+    }
+
+    @Test
+    void staysRefusedIfEveryAttemptWasAndWaitsAsLongAsItIsTold() {
+        Refused later = new Refused("busy", Duration.ofMinutes(1));
+        cluster.onAppend = group -> group.answerAll(later);
+
+        assertThat(cluster.connectAndSettle().withTimeout(Duration.ofSeconds(2)).append(SALE))
+                .isEqualTo(later);
+        assertThat(cluster.received(Wire.Request::hasAppend)).hasSize(1);
+    }
+
+    @Test
+    void isRefusedIfNoNodeCouldBeReached() {
+        cluster.nodes.get(0).kill();
+
+        assertThat(cluster.connect(0).withTimeout(Duration.ofMillis(300)).append(SALE))
+                .isInstanceOf(Refused.class);
+    }
+
+    @Test
+    void aBacklogProbesAClusterThatIsDownAndDrainsWhenItIsBack() {
+        cluster.onAppend = group -> group.answerAll(new Refused("no majority", Duration.ZERO));
+        KestrelClient client = cluster.connectAndSettle();
+        long startNanos = System.nanoTime();
+        var answers = IntStream.range(0, 2000)
+                .mapToObj(i -> client.async().append(Append.of(Event.of("E"))))
+                .toList();
+        FakeCluster.await(() -> client.stats().resends() >= 30);
+
+        assertThat(client.stats().resends())
+                .isLessThan(30 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / 10);
+        cluster.onAppend = cluster.log::append;
+        assertThat(answers).map(CompletableFuture::join).allMatch(Committed.class::isInstance);
+        assertThat(cluster.log.head()).isEqualTo(2000);
+    }
+
+    @Test
+    void commitsOnceWhenTheLeaderDiesBeforeAnswering() {
+        KestrelClient client = cluster.connectAndSettle();
+        cluster.onAppend = group -> {
+            cluster.onAppend = cluster.log::append;
+            cluster.log.append(group);
+            cluster.nodes.get(0).kill();
+            cluster.elect(1);
+            return null;
+        };
+
+        assertThat(client.append(SALE)).isEqualTo(new Committed(Position.of(1), Position.of(1), true));
+    }
+
+    @Test
+    void leavesAFrozenLeader() {
+        KestrelClient client = cluster.connectAndSettle();
+        cluster.nodes.get(0).frozen = true;
+        cluster.elect(2);
+
+        assertThat(client.append(SALE)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void leavesACutOffLeaderThatStillClaimsToLead() {
+        KestrelClient client = cluster.connectAndSettle();
+        cluster.nodes.get(0).cutOff();
+        cluster.elect(2);
+
+        assertThat(client.append(SALE)).isInstanceOf(Committed.class);
+        assertThat(cluster.nodes.get(2).appends).hasPositiveValue();
+    }
+
+    @Test
+    void goesThroughAFollowerIfOnlyTheWayToTheLeaderIsBroken() {
+        KestrelClient client = cluster.connectAndSettle();
+        cluster.nodes.get(0).frozen = true;
+
+        assertThat(client.append(SALE)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void doesNotResendWhatALiveLeaderIsHolding() {
+        try (FakeCluster lone = new FakeCluster(1)) {
+            lone.onAppend = group -> null;
+            KestrelClient client = lone.connectAndSettle();
+
+            assertThat(client.withTimeout(Duration.ofMillis(1500)).append(SALE)).isInstanceOf(Unknown.class);
+            assertThat(client.stats().resends()).isZero();
+        }
+    }
+
+    @Test
+    void turnsAwayWhatCouldNotBeSentFaithfully() {
+        Append brokenText = Append.of(Event.of("E", "tag:" + Character.MIN_SURROGATE));
+
+        assertThat(cluster.connectAndSettle().append(brokenText)).isInstanceOf(Invalid.class);
+        assertThat(cluster.requests).isEmpty();
+    }
+
+    @Test
+    void staysPinnedToTheFirstHistory() {
+        KestrelClient client = cluster.connectAndSettle();
+        assertThat(client.history()).contains(cluster.history);
+        cluster.history = UUID.randomUUID();
+
+        assertThat(client.append(SALE)).isNotInstanceOf(Committed.class);
+        assertThat(cluster.log.head()).isZero();
+    }
+
+    @Test
+    void refusesCallsBeyondItsBound() {
+        cluster.onAppend = group -> null;
+        AsyncClient client = KestrelClient.builder(List.of(cluster.nodes.get(0).address))
+                .runtime(cluster.runtime)
+                .mostCalls(1)
+                .build()
+                .async();
+        client.append(SALE);
+
+        assertThat(client.append(SALE).join()).isInstanceOf(Refused.class);
+    }
+
+    @Test
+    void aBlockingCallOnTheEventLoopFailsInsteadOfHanging() {
+        KestrelClient client = cluster.connectAndSettle();
+
+        assertThatThrownBy(() -> client.async()
+                        .executor()
+                        .submit(() -> client.append(SALE))
+                        .get())
+                .hasCauseInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void aNodeHandleMakesOneAttemptAndTellsUnsentFromUnanswered() {
+        NodeHandle handle = NodeHandle.open(cluster.runtime, cluster.nodes.get(1).address);
+        cluster.onAppend = group -> group.answerAll(BUSY);
+        assertThat(handle.append(SALE, FakeCluster.PATIENCE).join()).isEqualTo(BUSY);
+
+        cluster.onAppend = group -> {
+            cluster.nodes.get(1).kill();
+            return null;
+        };
+        assertThat(handle.append(SALE, FakeCluster.PATIENCE).join()).isInstanceOf(Unknown.class);
+        assertThat(handle.append(SALE, FakeCluster.PATIENCE).join()).isInstanceOf(Refused.class);
+        assertThat(cluster.requests).hasSize(2);
+    }
+}

@@ -1,0 +1,79 @@
+package io.kestrel.client;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Group;
+import io.kestrel.protocol.Wire;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Nodes that speak the real protocol over loopback from one shared {@link PlainLog}, and misbehave on request. */
+final class FakeCluster implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    final PlainLog log = new PlainLog();
+    final List<FakeNode> nodes = new CopyOnWriteArrayList<>();
+    final List<Wire.Request> requests = Collections.synchronizedList(new ArrayList<>());
+    final ClientRuntime runtime = ClientRuntime.start(2);
+    final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+    volatile UUID history = UUID.randomUUID();
+    volatile int pageEvents = 1000;
+    volatile int leader;
+    volatile long term = 1;
+    /** Stands between a request to append and the log. A null answer is never sent. */
+    volatile Function<Group, @Nullable List<AppendResult>> onAppend = log::append;
+
+    FakeCluster(int size) {
+        for (int i = 0; i < size; i++) nodes.add(new FakeNode(this, i));
+    }
+
+    KestrelClient connect(int node) {
+        return KestrelClient.builder(List.of(nodes.get(node).address))
+                .runtime(runtime)
+                .timeout(PATIENCE)
+                .build();
+    }
+
+    /** A client that has had time to find the other members and the leader. */
+    KestrelClient connectAndSettle() {
+        KestrelClient client = connect(leader);
+        await(() -> nodes.stream().filter(node -> node.pings.get() > 0).count() >= Math.min(2, nodes.size())
+                && client.stats().leaderChanges() > 0);
+        return client;
+    }
+
+    synchronized void elect(int node) {
+        term++;
+        leader = node;
+    }
+
+    List<Wire.Request> received(Predicate<Wire.Request> which) {
+        return List.copyOf(requests).stream().filter(which).toList();
+    }
+
+    static void await(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) throw new AssertionError("the condition never came true");
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    @Override
+    public void close() {
+        runtime.close();
+        timer.shutdownNow();
+        nodes.forEach(FakeNode::kill);
+    }
+}

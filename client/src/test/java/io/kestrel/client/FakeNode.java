@@ -1,0 +1,231 @@
+package io.kestrel.client;
+
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Group;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.protocol.AdminGrpc;
+import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.CallErrors;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/** One member of a {@link FakeCluster}. */
+final class FakeNode extends StoreGrpc.StoreImplBase {
+    final String address;
+    final AtomicInteger pings = new AtomicInteger();
+    final AtomicInteger appends = new AtomicInteger();
+    final AtomicInteger reads = new AtomicInteger();
+    final AtomicInteger streams = new AtomicInteger();
+    final AtomicLong eventsStreamed = new AtomicLong();
+
+    /** Keeps its connections and says nothing. */
+    volatile boolean frozen;
+    /** Its log ends here, though it still talks to clients. */
+    volatile long headAtMost = Long.MAX_VALUE;
+    /** It cannot reach its peers, so appends and fresh reads hang, and it does not hear of elections. */
+    private volatile boolean cutOff;
+
+    private final FakeCluster cluster;
+    private final int number;
+    private final Server server;
+    private volatile int leaderKnown;
+    private volatile long termKnown;
+
+    FakeNode(FakeCluster cluster, int number) {
+        this.cluster = cluster;
+        this.number = number;
+        try {
+            server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .maxInboundMessageSize(CallErrors.MAX_MESSAGE_BYTES)
+                    .addService(this)
+                    .addService(new StatusService())
+                    .build()
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        address = "127.0.0.1:" + server.getPort();
+    }
+
+    void kill() {
+        frozen = true;
+        server.shutdownNow();
+    }
+
+    void cutOff() {
+        listen();
+        headAtMost = cluster.log.head();
+        cutOff = true;
+    }
+
+    private void listen() {
+        if (cutOff) return;
+        leaderKnown = cluster.leader;
+        termKnown = cluster.term;
+    }
+
+    private long head() {
+        return Math.min(headAtMost, cluster.log.head());
+    }
+
+    @Override
+    public StreamObserver<Wire.Requests> exchange(StreamObserver<Wire.Replies> out) {
+        ((ServerCallStreamObserver<Wire.Replies>) out).setOnCancelHandler(() -> {});
+        return new StreamObserver<>() {
+            private String pin = "";
+
+            @Override
+            public void onNext(Wire.Requests message) {
+                if (frozen) return;
+                listen();
+                if (!message.getHistory().isEmpty()) pin = message.getHistory();
+                var replies = Wire.Replies.newBuilder().setHistory(cluster.history.toString());
+                if (leaderKnown != number)
+                    replies.getLeaderBuilder().setGrpcAddress(cluster.nodes.get(leaderKnown).address);
+                if (message.getRequestsCount() == 0) {
+                    pings.incrementAndGet();
+                    replies.getPongBuilder()
+                            .setReady(true)
+                            .setIsLeader(leaderKnown == number)
+                            .setTerm(termKnown);
+                }
+                for (Wire.Request request : message.getRequestsList()) {
+                    cluster.requests.add(request);
+                    var reply = Wire.Reply.newBuilder().setId(request.getId());
+                    if (!pin.isEmpty() && !pin.equals(replies.getHistory()))
+                        reply.getInvalidBuilder().setKind(Wire.Invalid.Kind.OTHER_HISTORY);
+                    else answer(request, reply);
+                    if (reply.getAnswerCase() != Wire.Reply.AnswerCase.ANSWER_NOT_SET) replies.addReplies(reply);
+                }
+                if (!frozen) out.onNext(replies.build());
+            }
+
+            @Override
+            public void onError(Throwable error) {}
+
+            @Override
+            public void onCompleted() {}
+        };
+    }
+
+    private void answer(Wire.Request request, Wire.Reply.Builder reply) {
+        if (request.hasAppend() || request.hasGroup()) {
+            appends.incrementAndGet();
+            if (cutOff) return;
+            Group group = request.hasAppend()
+                    ? Group.of(FromWire.append(request.getAppend()))
+                    : FromWire.group(request.getGroup());
+            List<AppendResult> answers = cluster.onAppend.apply(group);
+            if (answers != null && request.hasAppend()) reply.setAppend(ToWire.appendResult(answers.get(0)));
+            if (answers != null && request.hasGroup()) reply.setGroup(ToWire.groupResult(answers));
+        } else if (request.hasRead()) {
+            reads.incrementAndGet();
+            Read read = FromWire.read(request.getRead());
+            long head = headFor(read.consistency());
+            if (head < 0) return;
+            List<Matches> matches = read.selections().stream()
+                    .map(selection -> cluster.log.select(selection, head, cluster.pageEvents))
+                    .toList();
+            reply.setRead(ToWire.readResult(new ReadResult(Position.of(head), matches)));
+        } else {
+            Wire.LookUp lookUp = request.getLookUp();
+            long head = headFor(FromWire.consistency(lookUp.hasAtLeast(), lookUp.getAtLeast()));
+            if (head >= 0) reply.setLookUp(ToWire.keyLookup(cluster.log.lookUp(lookUp.getKey(), head)));
+        }
+    }
+
+    /** The least that the contract allows, or -1 if this node cannot get there. */
+    private long headFor(Consistency consistency) {
+        long needed = consistency instanceof Consistency.AtLeast atLeast
+                ? atLeast.position().value()
+                : cluster.log.head();
+        if (!cutOff) return Math.max(head(), needed);
+        return consistency instanceof Consistency.AtLeast && needed <= head() ? head() : -1;
+    }
+
+    @Override
+    public void subscribe(Wire.SubscribeRequest request, StreamObserver<Wire.Delivery> out) {
+        Query query = FromWire.query(request.getQuery());
+        AtomicLong through = new AtomicLong(request.getAfter());
+        keepSending(out, () -> {
+            long head = Math.max(through.get(), Math.min(head(), through.get() + cluster.pageEvents));
+            var events = cluster.log
+                    .select(Selection.events(query).after(Position.of(through.getAndSet(head))), head, Long.MAX_VALUE)
+                    .events();
+            eventsStreamed.addAndGet(events.size());
+            out.onNext(ToWire.delivery(new Delivery(events, Position.of(head))));
+            return true;
+        });
+    }
+
+    @Override
+    public void scan(Wire.ScanRequest request, StreamObserver<Wire.Page> out) {
+        long head = cluster.log.head();
+        Matches all = cluster.log.select(FromWire.selection(request.getSelection()), head, Long.MAX_VALUE);
+        AtomicInteger sent = new AtomicInteger();
+        keepSending(out, () -> {
+            int end = Math.min(all.events().size(), sent.get() + cluster.pageEvents);
+            boolean last = end == all.events().size();
+            Matches page = Matches.of(all.events().subList(sent.getAndSet(end), end), last && all.truncated());
+            out.onNext(Wire.Page.newBuilder()
+                    .setHead(head)
+                    .setMatches(ToWire.matches(page))
+                    .build());
+            if (last) out.onCompleted();
+            return !last;
+        });
+    }
+
+    private void keepSending(StreamObserver<?> out, BooleanSupplier sendOne) {
+        var stream = (ServerCallStreamObserver<?>) out;
+        stream.setOnCancelHandler(() -> {});
+        streams.incrementAndGet();
+        cluster.timer.execute(new Runnable() {
+            @Override
+            public void run() {
+                if (stream.isCancelled() || (!frozen && stream.isReady() && !sendOne.getAsBoolean())) return;
+                cluster.timer.schedule(this, 5, TimeUnit.MILLISECONDS);
+            }
+        });
+    }
+
+    private final class StatusService extends AdminGrpc.AdminImplBase {
+        @Override
+        public void status(AdminWire.StatusRequest request, StreamObserver<AdminWire.NodeStatus> out) {
+            if (frozen) return;
+            var status = AdminWire.NodeStatus.newBuilder()
+                    .setNode("n" + number)
+                    .setReady(true)
+                    .setHistory(cluster.history.toString());
+            for (FakeNode node : cluster.nodes)
+                status.addMembersBuilder()
+                        .setId("n" + node.number)
+                        .setGrpcAddress(node.address)
+                        .setVoter(true);
+            out.onNext(status.build());
+            out.onCompleted();
+        }
+    }
+}
