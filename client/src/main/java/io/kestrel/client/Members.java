@@ -156,7 +156,10 @@ final class Members {
         refreshIn(REFRESH_TICKS);
         // Choosing again gives a node that has returned, or joined, its share of the reads.
         reader = choose();
-        if (reader != null) ping(reader);
+        // Any voter may be the next leader, and a failover is no time to be making connections.
+        for (Node node : nodes.values()) {
+            if (node.member && node.voter) ping(node);
+        }
     }
 
     private void refreshIn(int ticks) {
