@@ -24,6 +24,10 @@ public record Address(String host, int port) {
         return address;
     }
 
+    public boolean isWildcard() {
+        return host.equals("0.0.0.0") || host.equals("[::]");
+    }
+
     @Override
     public String toString() {
         return host + ":" + port;

@@ -2,10 +2,19 @@ package io.kestrel.cli;
 
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
+import io.kestrel.cli.node.NodeCommand;
+import io.kestrel.cli.remote.AppendCommand;
+import io.kestrel.cli.remote.InitCommand;
+import io.kestrel.cli.remote.MemberCommand;
+import io.kestrel.cli.remote.ReadCommand;
+import io.kestrel.cli.remote.StatusCommand;
+import io.kestrel.cli.remote.TailCommand;
+import io.kestrel.node.NodeConfig;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,7 +42,16 @@ import picocli.CommandLine.ScopeType;
         Exit codes:
           0 done, 1 failed, 2 invalid, 3 conflict, 4 unavailable, 5 outcome unknown""")
 public final class Main {
-    private static final List<Class<?>> COMMANDS = List.of(UpCommand.class, DownCommand.class);
+    private static final List<Class<?>> COMMANDS = List.of(
+            UpCommand.class,
+            DownCommand.class,
+            NodeCommand.class,
+            InitCommand.class,
+            AppendCommand.class,
+            ReadCommand.class,
+            TailCommand.class,
+            StatusCommand.class,
+            MemberCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -53,6 +71,11 @@ public final class Main {
         CommandLine kestrel = new CommandLine(new Main());
         commandsNeededFor(arguments).forEach(kestrel::addSubcommand);
         return execute(kestrel.setOut(out).setErr(err), arguments.length == 0 ? new String[] {"--help"} : arguments);
+    }
+
+    /** Like {@link #main} for the arguments {@code node ...}, with a last word on the node's configuration. */
+    public static void runNode(String[] arguments, UnaryOperator<NodeConfig> adjust) {
+        System.exit(execute(new CommandLine(new Main()).addSubcommand(new NodeCommand(adjust)), arguments));
     }
 
     private static int execute(CommandLine kestrel, String[] arguments) {

@@ -2,9 +2,11 @@ package io.kestrel.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.ExitCode;
 import io.kestrel.cli.Output;
+import io.kestrel.cli.PortCheck;
 import io.kestrel.cli.Progress;
 import io.kestrel.cli.Table;
 import io.kestrel.lab.cluster.ClusterFile;
@@ -137,7 +139,12 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private void start(LocalCluster cluster, boolean resuming) {
-        cluster.nodes().forEach(node -> PortCheck.requireFree(node.spec(), resuming));
+        String remedy =
+                resuming ? "Stop whatever uses it." : "Stop whatever uses it, or choose other ports with --base-port.";
+        cluster.nodes().stream()
+                .map(LocalNode::spec)
+                .flatMap(node -> Stream.of(node.grpc(), node.http(), node.peer()))
+                .forEach(address -> PortCheck.requireFree(Address.parse(address), remedy));
         try {
             Progress.during(
                     () -> {

@@ -1,0 +1,195 @@
+package io.kestrel.cli.node;
+
+import io.kestrel.cli.Address;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.gateway.GatewayOptions;
+import io.kestrel.model.Member;
+import io.kestrel.node.NodeConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What an operator says about a node. */
+@SuppressWarnings("NullAway.Init")
+final class NodeOptions {
+    @Option(
+            names = "--id",
+            required = true,
+            paramLabel = "ID",
+            description = "This node's name, such as n1. It stays with the data folder.")
+    String id;
+
+    @Option(
+            names = "--cluster",
+            required = true,
+            paramLabel = "NAME",
+            description = "The cluster's name, the same on every node.")
+    String cluster;
+
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds everything that this node persists.")
+    Path data;
+
+    @Option(
+            names = "--grpc",
+            paramLabel = "HOST:PORT",
+            description = "Where it listens for gRPC clients. Default: ${DEFAULT-VALUE}.")
+    Address grpc = new Address("127.0.0.1", 50_051);
+
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Where it listens for HTTP clients. Default: ${DEFAULT-VALUE}.")
+    Address http = new Address("127.0.0.1", 50_052);
+
+    @Option(
+            names = "--peer",
+            paramLabel = "HOST:PORT",
+            description = "Where it listens for other nodes. Default: ${DEFAULT-VALUE}.")
+    Address peer = new Address("127.0.0.1", 50_053);
+
+    @Option(
+            names = "--voters",
+            paramLabel = "ID=HOST:PORT",
+            split = ",",
+            description =
+                    "The founding voters and their peer addresses. A node that is not among them waits for 'kestrel member add'. Default: this node alone.")
+    @Nullable
+    Map<String, Address> voters;
+
+    @Option(
+            names = "--advertise-peer",
+            paramLabel = "HOST:PORT",
+            description = "Where other nodes reach it. Default: its entry in --voters, else --peer.")
+    @Nullable
+    Address advertisedPeer;
+
+    @Option(
+            names = "--advertise-grpc",
+            paramLabel = "HOST:PORT",
+            description = "Where gRPC clients reach it, if not at --grpc.")
+    @Nullable
+    Address advertisedGrpc;
+
+    @Option(
+            names = "--advertise-http",
+            paramLabel = "HOST:PORT",
+            description = "Where HTTP clients reach it, if not at --http.")
+    @Nullable
+    Address advertisedHttp;
+
+    @Option(
+            names = "--rollback-tolerance",
+            paramLabel = "DISKS",
+            description =
+                    "How many disks may be silently rolled back at once. Less lets a cluster restart with voters missing. Default: the largest minority.")
+    @Nullable
+    Integer rollbackTolerance;
+
+    @Option(
+            names = "--election-timeout-ms",
+            paramLabel = "MILLIS",
+            description = "How long a leader may be silent before it is replaced.")
+    @Nullable
+    Integer electionTimeoutMillis;
+
+    @Option(
+            names = "--event-loops",
+            paramLabel = "N",
+            description = "Threads that serve clients. Default: by the number of cores.")
+    @Nullable
+    Integer eventLoops;
+
+    @Option(
+            names = NodeSettings.CONFIG,
+            paramLabel = "FILE",
+            description = "Read further options from lines such as 'id = n1'.")
+    @Nullable
+    Path config;
+
+    @Mixin
+    SizeOptions sizes = new SizeOptions();
+
+    NodeConfig node() {
+        requireName("--id", id);
+        requireName("--cluster", cluster);
+        Address self = peerAddress();
+        var member = new Member(
+                id,
+                self.toString(),
+                reachable(advertisedGrpc, grpc, self),
+                reachable(advertisedHttp, http, self),
+                true);
+        return NodeConfig.of(PeerOptions.of(cluster, member, peer.toString()), consensus(self))
+                .withSize(sizes.size());
+    }
+
+    GatewayOptions gateway() {
+        GatewayOptions options = GatewayOptions.of(grpc.resolve(), http.resolve());
+        return eventLoops == null ? options : options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
+    }
+
+    private ConsensusOptions consensus(Address self) {
+        Map<String, String> founders = new TreeMap<>();
+        Objects.requireNonNullElse(voters, Map.of(id, self)).forEach((voter, address) -> {
+            requireName("Each id in --voters", voter);
+            if (founders.containsValue(address.toString()))
+                throw CommandFailure.invalid("--voters gives " + address + " to two nodes. Each needs its own.");
+            founders.put(voter, address.toString());
+        });
+        ConsensusOptions options = ConsensusOptions.of(data.toAbsolutePath(), founders);
+        if (rollbackTolerance != null)
+            options = options.withRollbackTolerance(atLeast(0, "--rollback-tolerance", rollbackTolerance));
+        if (electionTimeoutMillis != null) {
+            options = options.withElectionTimeout(
+                    Duration.ofMillis(atLeast(100, "--election-timeout-ms", electionTimeoutMillis)));
+        }
+        return options;
+    }
+
+    private Address peerAddress() {
+        Address listed = voters == null ? null : voters.get(id);
+        Address address = advertisedPeer != null ? advertisedPeer : Objects.requireNonNullElse(listed, peer);
+        if (listed != null && !listed.equals(address)) {
+            throw CommandFailure.invalid("--voters puts %s at %s, but --advertise-peer says %s. Make them agree."
+                    .formatted(id, listed, address));
+        }
+        if (advertisedPeer == null && address.port() != peer.port()) {
+            throw CommandFailure.invalid(
+                    "--voters puts %s at %s, but it listens on %s. Correct --peer, or confirm a forwarded port with --advertise-peer."
+                            .formatted(id, address, peer));
+        }
+        if (address.isWildcard())
+            throw CommandFailure.invalid("Other nodes cannot connect to " + address
+                    + ". Give this machine's address with --advertise-peer.");
+        return address;
+    }
+
+    /** A node that listens on every address is reached by clients at the host where its peers reach it. */
+    private static String reachable(@Nullable Address advertised, Address listening, Address peer) {
+        if (advertised != null) return advertised.toString();
+        return (listening.isWildcard() ? new Address(peer.host(), listening.port()) : listening).toString();
+    }
+
+    private static void requireName(String what, String name) {
+        if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+            throw CommandFailure.invalid(
+                    what + " must be up to 63 letters, digits, dots, dashes and underscores, not '" + name + "'.");
+        }
+    }
+
+    static int atLeast(int least, String option, int value) {
+        if (value < least) throw CommandFailure.invalid(option + " must be " + least + " or more, not " + value + ".");
+        return value;
+    }
+}

@@ -1,0 +1,91 @@
+package io.kestrel.cli.node;
+
+import static io.kestrel.cli.node.NodeOptions.atLeast;
+
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.node.NodeSize;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How much a node spends. The defaults follow from the heap and the cores, and none of these changes an answer. */
+final class SizeOptions {
+    private static final int MOST_SEGMENT_MIB = 1024;
+
+    enum Preset {
+        AUTO,
+        TINY
+    }
+
+    @Option(
+            names = "--size",
+            paramLabel = "auto|tiny",
+            description = "What the sizes below start from. With tiny, a short test crosses every boundary.")
+    Preset preset = Preset.AUTO;
+
+    @Option(names = "--segment-mib", paramLabel = "MIB", description = "The size of a log file.")
+    @Nullable
+    Integer segmentMib;
+
+    @Option(names = "--index-memory-mib", paramLabel = "MIB", description = "Heap for the index of recent events.")
+    @Nullable
+    Integer indexMemoryMib;
+
+    @Option(
+            names = "--index-cache-mib",
+            paramLabel = "MIB",
+            description = "Memory outside the heap that caches index files.")
+    @Nullable
+    Integer indexCacheMib;
+
+    @Option(
+            names = "--worker-threads",
+            paramLabel = "N",
+            description = "Threads for reads, and as many for appends that need the disk.")
+    @Nullable
+    Integer workerThreads;
+
+    @Option(names = "--batches-in-flight", paramLabel = "N", description = "Batches that may be replicating at once.")
+    @Nullable
+    Integer batchesInFlight;
+
+    @Option(names = "--batch-interval-micros", paramLabel = "MICROS", description = "The least time between batches.")
+    @Nullable
+    Integer batchIntervalMicros;
+
+    @Option(
+            names = "--subscription-pace-ms",
+            paramLabel = "MILLIS",
+            description = "The least time between deliveries to a subscriber that keeps up.")
+    @Nullable
+    Integer subscriptionPaceMillis;
+
+    NodeSize size() {
+        NodeSize size = preset == Preset.TINY ? NodeSize.tiny() : NodeSize.forThisProcess();
+        if (segmentMib != null) {
+            if (segmentMib > MOST_SEGMENT_MIB)
+                throw CommandFailure.invalid("--segment-mib must be at most " + MOST_SEGMENT_MIB + ".");
+            size = size.withLog(size.log().withSegmentBytes(atLeast(1, "--segment-mib", segmentMib) << 20));
+        }
+        if (indexMemoryMib != null)
+            size = size.withIndex(
+                    size.index().withMemoryBytes((long) atLeast(1, "--index-memory-mib", indexMemoryMib) << 20));
+        if (indexCacheMib != null)
+            size = size.withIndex(
+                    size.index().withCacheBytes((long) atLeast(1, "--index-cache-mib", indexCacheMib) << 20));
+        if (workerThreads != null) size = size.withWorkerThreads(atLeast(1, "--worker-threads", workerThreads));
+        if (batchesInFlight != null)
+            size = size.withBatching(
+                    atLeast(1, "--batches-in-flight", batchesInFlight),
+                    size.commit().batchInterval());
+        if (batchIntervalMicros != null) {
+            size = size.withBatching(
+                    size.commit().batchesInFlight(),
+                    Duration.ofNanos(1000L * atLeast(0, "--batch-interval-micros", batchIntervalMicros)));
+        }
+        if (subscriptionPaceMillis != null)
+            size = size.withSubscriptionPace(
+                    Duration.ofMillis(atLeast(0, "--subscription-pace-ms", subscriptionPaceMillis)));
+        return size;
+    }
+}

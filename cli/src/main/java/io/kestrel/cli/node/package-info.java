@@ -1,0 +1,2 @@
+/** One node, as run in production. */
+package io.kestrel.cli.node;

@@ -1,0 +1,70 @@
+package io.kestrel.cli.remote;
+
+import io.kestrel.cli.Address;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.cluster.UpCommand;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.cluster.ClusterFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which cluster a command is for. */
+public final class Connection {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    @Option(
+            names = {"-c", "--connect"},
+            paramLabel = "HOST:PORT",
+            split = ",",
+            defaultValue = "${env:KESTREL_CONNECT}",
+            description =
+                    "The gRPC address of any node, or of several. Default: $KESTREL_CONNECT, else the cluster in ./data, else 127.0.0.1:50051.")
+    @Nullable
+    List<Address> given;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Connect to the cluster that 'up' started in DIR.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep trying.")
+    @Nullable
+    Double timeoutSeconds;
+
+    public List<String> addresses() {
+        if (dir != null) {
+            Path named = dir;
+            return addressesIn(named)
+                    .orElseThrow(() -> CommandFailure.invalid(
+                            "There is no cluster in " + named + ". Start one with 'kestrel up'."));
+        }
+        if (given != null) return given.stream().map(Address::toString).toList();
+        return addressesIn(Path.of(UpCommand.DEFAULT_DIR)).orElse(List.of("127.0.0.1:" + UpCommand.DEFAULT_BASE_PORT));
+    }
+
+    Duration timeout() {
+        return timeoutOr(DEFAULT_TIMEOUT);
+    }
+
+    Duration timeoutOr(Duration usual) {
+        if (timeoutSeconds == null) return usual;
+        if (timeoutSeconds < 0.001 || !Double.isFinite(timeoutSeconds))
+            throw CommandFailure.invalid("--timeout must be a number of seconds above 0.");
+        return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+    }
+
+    public KestrelClient open() {
+        return KestrelClient.builder(addresses()).timeout(timeout()).build();
+    }
+
+    private static Optional<List<String>> addressesIn(Path dir) {
+        // Looking first spares most runs the loading of the JSON mapper.
+        if (!Files.exists(dir.resolve(ClusterFile.NAME))) return Optional.empty();
+        return ClusterFile.readFrom(dir)
+                .map(file -> file.nodes().stream().map(ClusterFile.Node::grpc).toList());
+    }
+}

@@ -1,0 +1,67 @@
+package io.kestrel.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.cli.Output;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.StoredEvent;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Prints events, one a line. */
+final class EventFormat {
+    private EventFormat() {}
+
+    static void print(StoredEvent event, Output output) {
+        output.result(() -> forPeople(event), () -> toJson(event));
+    }
+
+    private static String forPeople(StoredEvent stored) {
+        Event event = stored.event();
+        String line = "%s  %s  %s  [%s]  %s"
+                .formatted(
+                        stored.position(),
+                        stored.timestamp(),
+                        event.type(),
+                        String.join(" ", event.tags()),
+                        text(event.data()).orElse("(" + event.data() + ")"));
+        // Whoever wrote the event must not get to move the reader's cursor, or forge a line.
+        return line.replaceAll("\\p{Cc}", "·").stripTrailing();
+    }
+
+    private static JsonNode toJson(StoredEvent stored) {
+        Event event = stored.event();
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("position", stored.position().value())
+                .put("timestamp", stored.timestamp().toString())
+                .put("type", event.type());
+        event.tags().forEach(json.putArray("tags")::add);
+        text(event.data())
+                .ifPresentOrElse(
+                        text -> json.put("data", text),
+                        () -> json.put(
+                                "dataBase64",
+                                Base64.getEncoder().encodeToString(event.data().sharedArray())));
+        if (event.id() != null) json.put("id", event.id().toString());
+        if (!event.metadata().isEmpty()) new TreeMap<>(event.metadata()).forEach(json.putObject("metadata")::put);
+        return json;
+    }
+
+    private static Optional<String> text(Data data) {
+        try {
+            return Optional.of(StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(data.sharedArray()))
+                    .toString());
+        } catch (CharacterCodingException binary) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.kestrel.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.cli.Address;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.Output;
+import io.kestrel.cli.Table;
+import io.kestrel.model.Member;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "member",
+        description = "List and change the voters, while the cluster runs.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = """
+
+        Examples:
+          kestrel member list
+          kestrel member add n4 10.0.0.4:50053
+          kestrel member replace n2 n4 10.0.0.4:50053
+          kestrel member transfer-leader n3""")
+public final class MemberCommand {
+    private static final String START_FIRST =
+            "Start the new node first, on an empty folder, with the same --cluster as the others.";
+
+    @Command(name = "list", sortOptions = false, description = "Show the members and their addresses.")
+    void list(@Mixin Connection connection, @Mixin Output output) {
+        Survey survey = Survey.of(connection);
+        output.result(() -> describe(survey), () -> toJson(survey));
+    }
+
+    @Command(
+            name = "add",
+            sortOptions = false,
+            description = {"Add a voter. It counts only once it has caught up.", START_FIRST})
+    void add(
+            @Parameters(paramLabel = "ID") String id,
+            @Parameters(paramLabel = "PEER", description = "Its peer address, as HOST:PORT.") Address peer,
+            @Mixin Connection connection,
+            @Mixin Output output) {
+        addVoter(id, peer, connection, output);
+        done(output, id + " has caught up and votes.");
+    }
+
+    @Command(name = "remove", sortOptions = false, description = "Remove a voter, running or not.")
+    void remove(@Parameters(paramLabel = "ID") String id, @Mixin Connection connection, @Mixin Output output) {
+        removeVoter(id, connection, output);
+        done(output, id + " is no longer a member, and can be stopped.");
+    }
+
+    @Command(
+            name = "replace",
+            sortOptions = false,
+            description = {
+                "Add a voter, and remove another once it has caught up.",
+                START_FIRST
+                        + " If the command is cut short, repeat it. A node that keeps its id and address needs no command: start it on an empty folder."
+            })
+    void replace(
+            @Parameters(paramLabel = "OLD") String oldId,
+            @Parameters(paramLabel = "NEW") String newId,
+            @Parameters(paramLabel = "PEER", description = "The new node's peer address, as HOST:PORT.") Address peer,
+            @Mixin Connection connection,
+            @Mixin Output output) {
+        if (oldId.equals(newId)) throw CommandFailure.invalid("The new node needs an id of its own.");
+        List<Member> members = Survey.of(connection).members();
+        if (members.stream().noneMatch(member -> member.id().equals(oldId))) {
+            throw CommandFailure.invalid(oldId + " is not a member. Nothing was changed. See 'kestrel member list'.");
+        }
+        // Adding comes first, so that the data is never on fewer disks than before.
+        addVoter(newId, peer, connection, output);
+        removeVoter(oldId, connection, output);
+        done(output, newId + " has replaced " + oldId + ", which can be stopped.");
+    }
+
+    @Command(name = "transfer-leader", sortOptions = false, description = "Hand leadership to another voter.")
+    void transferLeader(
+            @Parameters(paramLabel = "ID", arity = "0..1", description = "Default: the one that is furthest along.")
+                    @Nullable
+                    String id,
+            @Mixin Connection connection,
+            @Mixin Output output) {
+        new Operator(connection, output).askAnyNode("handing over", admin -> admin.transferLeadership(id));
+        done(output, id == null ? "Leadership has been handed over." : id + " leads.");
+    }
+
+    @Command(
+            name = "vouch",
+            sortOptions = false,
+            description = {
+                "Give your word that a restarted node's disk is current.",
+                "A restarted node cannot tell whether its disk is an old copy, so it waits for the others. When a machine is gone for good, this ends the wait. "
+                        + "Vouching for a disk that was restored or rolled back can lose acknowledged events."
+            })
+    void vouch(@Parameters(paramLabel = "ID") String id, @Mixin Connection connection, @Mixin Output output) {
+        new Operator(connection, output).ask(Survey.of(connection), id, "vouching for " + id, admin -> admin.vouch());
+        done(output, id + "'s disk is trusted.");
+    }
+
+    private static void addVoter(String id, Address peer, Connection connection, Output output) {
+        new Operator(connection, output)
+                .askAnyNode(id + " is catching up", admin -> admin.addVoter(id, peer.toString()));
+    }
+
+    private static void removeVoter(String id, Connection connection, Output output) {
+        new Operator(connection, output).askAnyNode("removing " + id, admin -> admin.removeVoter(id));
+    }
+
+    private static void done(Output output, String text) {
+        output.result(
+                () -> text,
+                () -> JsonNodeFactory.instance.objectNode().put("done", true).put("message", text));
+    }
+
+    private static String describe(Survey survey) {
+        var table = new Table("NODE", "STATE", "PEER", "GRPC", "HTTP");
+        for (Member member : survey.members()) {
+            table.add(
+                    member.id(),
+                    state(survey, member),
+                    member.peerAddress(),
+                    member.grpcAddress(),
+                    member.httpAddress());
+        }
+        return table.toString();
+    }
+
+    private static JsonNode toJson(Survey survey) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        ArrayNode members = json.putArray("members");
+        for (Member member : survey.members()) {
+            members.addObject()
+                    .put("id", member.id())
+                    .put("voter", member.voter())
+                    .put("state", state(survey, member))
+                    .put("peer", member.peerAddress())
+                    .put("grpc", member.grpcAddress())
+                    .put("http", member.httpAddress());
+        }
+        return json;
+    }
+
+    private static String state(Survey survey, Member member) {
+        return survey.statusOf(member.id())
+                .map(status -> status.ready() ? status.role().name().toLowerCase(Locale.ROOT) : "not ready")
+                .orElse("unreachable");
+    }
+}

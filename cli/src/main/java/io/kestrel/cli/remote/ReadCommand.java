@@ -1,0 +1,99 @@
+package io.kestrel.cli.remote;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.cli.Output;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Scan;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Position;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "read",
+        sortOptions = false,
+        description = {
+            "Print or count the events that match.",
+            "The read includes every append acknowledged before it began. Its head, the position that it is as of, goes to standard error."
+        },
+        footer = "%n" + QuerySyntax.HELP + """
+
+
+        Examples:
+          kestrel read --tag fan:ada
+          kestrel read --backwards --limit 10
+          kestrel read --count --query 'type=SeatSold,tag=show:7|type=SeatHeld'""")
+public final class ReadCommand implements Runnable {
+    @Mixin
+    Filter filter = new Filter();
+
+    @Option(names = "--after", paramLabel = "POSITION", description = "Only events after this position.")
+    long after;
+
+    @Option(names = "--before", paramLabel = "POSITION", description = "Only events before this position.")
+    long before = Position.END.value();
+
+    @Option(
+            names = {"-n", "--limit"},
+            paramLabel = "N",
+            description = "At most this many events.")
+    long limit = Selection.NO_LIMIT;
+
+    @Option(names = "--backwards", description = "Newest first.")
+    boolean backwards;
+
+    @Option(names = "--count", description = "Print only their number.")
+    boolean count;
+
+    @Option(
+            names = "--at-least",
+            paramLabel = "POSITION",
+            description = "Accept an answer that lags, if it reaches this position. 0 accepts any.")
+    @Nullable
+    Long atLeast;
+
+    @Mixin
+    Connection connection = new Connection();
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public void run() {
+        Consistency consistency = atLeast == null ? Consistency.FRESH : Consistency.atLeast(Position.of(atLeast));
+        Selection.Mode mode =
+                count ? Selection.Mode.COUNT : backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
+        var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode, limit);
+        try (KestrelClient client = connection.open()) {
+            if (count) printCount(client.read(Read.of(selection).with(consistency)));
+            else printEvents(client, selection, consistency);
+        }
+    }
+
+    private void printCount(ReadResult result) {
+        long matches = result.first().count();
+        output.result(
+                () -> Long.toString(matches),
+                () -> JsonNodeFactory.instance
+                        .objectNode()
+                        .put("count", matches)
+                        .put("head", result.head().value()));
+        output.note("head " + result.head());
+    }
+
+    private void printEvents(KestrelClient client, Selection selection, Consistency consistency) {
+        try (Scan scan = client.scan(selection, consistency)) {
+            for (StoredEvent event : scan) {
+                EventFormat.print(event, output);
+                if (output.isClosed()) return;
+            }
+            output.note(scan.truncated() ? "More events match than --limit lets through." : "head " + scan.head());
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.kestrel.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.Output;
+import io.kestrel.cli.Table;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "status",
+        sortOptions = false,
+        description = "Show each node's role, how far it is, and what it waits for.",
+        footer = """
+
+        Exit codes:
+          0 there is a leader, 4 there is none""")
+public final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    Connection connection = new Connection();
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public Integer call() {
+        Survey survey = Survey.of(connection);
+        output.result(() -> describe(survey), () -> toJson(survey));
+        return survey.hasLeader() ? ExitCode.OK : ExitCode.UNAVAILABLE;
+    }
+
+    private static String describe(Survey survey) {
+        var table = new Table("NODE", "GRPC", "ROLE", "READY", "TERM", "HEAD");
+        survey.answers()
+                .forEach((address, answer) -> answer.ifPresentOrElse(
+                        status -> table.add(
+                                status.node(),
+                                address,
+                                role(status),
+                                status.ready() ? "yes" : "no",
+                                status.term(),
+                                status.head()),
+                        () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-")));
+        for (Member member : survey.members()) {
+            if (member.grpcAddress().isEmpty() && survey.statusOf(member.id()).isEmpty())
+                table.add(member.id(), "?", "not heard from", "no", "-", "-");
+        }
+        return table
+                + survey.statuses().stream()
+                        .filter(status -> status.waitingFor() != null)
+                        .map(status -> "\n\n" + status.node() + ": " + status.waitingFor())
+                        .collect(Collectors.joining());
+    }
+
+    private static JsonNode toJson(Survey survey) {
+        var mapper = new ObjectMapper();
+        NodeStatus best = survey.bestInformed().orElseThrow();
+        ObjectNode json = mapper.createObjectNode()
+                .put("leader", best.leader())
+                .put("head", best.head().value())
+                .put("history", Objects.toString(best.history(), null));
+        ArrayNode nodes = json.putArray("nodes");
+        survey.answers().forEach((address, answer) -> {
+            ObjectNode node = nodes.addObject()
+                    .put("node", answer.map(NodeStatus::node).orElseGet(() -> idAt(survey, address)))
+                    .put("grpc", address)
+                    .put("reachable", answer.isPresent())
+                    .put("ready", answer.filter(NodeStatus::ready).isPresent());
+            answer.ifPresent(status -> node.put("role", role(status))
+                    .put("leader", status.leader())
+                    .put("term", status.term())
+                    .put("head", status.head().value())
+                    .put("waitingFor", status.waitingFor())
+                    .set("details", mapper.valueToTree(status.details())));
+        });
+        return json;
+    }
+
+    private static String role(NodeStatus status) {
+        return status.role().name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String idAt(Survey survey, String address) {
+        return survey.members().stream()
+                .filter(member -> member.grpcAddress().equals(address))
+                .map(Member::id)
+                .findAny()
+                .orElse("?");
+    }
+}

@@ -1,0 +1,94 @@
+package io.kestrel.cli.remote;
+
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.NodeHandle;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What each node says about itself: those at the given addresses, and the members that they know.
+ *
+ * @param answers by gRPC address; empty for a node that did not answer
+ */
+record Survey(Map<String, Optional<NodeStatus>> answers) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    static Survey of(Connection connection) {
+        Duration timeout = connection.timeoutOr(TIMEOUT);
+        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
+        var survey = new Survey(answers);
+        try (ClientRuntime runtime = ClientRuntime.start(1)) {
+            answers.putAll(ask(runtime, connection.addresses(), timeout));
+            List<String> others = survey.members().stream()
+                    .filter(member -> survey.statusOf(member.id()).isEmpty())
+                    .map(Member::grpcAddress)
+                    .filter(address -> !address.isEmpty() && !answers.containsKey(address))
+                    .toList();
+            answers.putAll(ask(runtime, others, timeout));
+        }
+        if (survey.statuses().isEmpty()) {
+            throw new CommandFailure(
+                    ExitCode.UNAVAILABLE,
+                    "No node answers at " + String.join(", ", answers.keySet())
+                            + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect.");
+        }
+        return survey;
+    }
+
+    List<NodeStatus> statuses() {
+        return answers.values().stream().flatMap(Optional::stream).toList();
+    }
+
+    Optional<NodeStatus> statusOf(String id) {
+        return statuses().stream().filter(status -> status.node().equals(id)).findAny();
+    }
+
+    Optional<String> addressOf(String id) {
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue()
+                        .filter(status -> status.node().equals(id))
+                        .isPresent())
+                .map(Map.Entry::getKey)
+                .findAny();
+    }
+
+    /** The node whose word counts most: the newest leader if there is one. */
+    Optional<NodeStatus> bestInformed() {
+        return statuses().stream()
+                .max(Comparator.comparing(NodeStatus::ready)
+                        .thenComparingLong(NodeStatus::term)
+                        .thenComparing(status -> status.role() == NodeStatus.Role.LEADER));
+    }
+
+    List<Member> members() {
+        return bestInformed().map(NodeStatus::members).orElse(List.of());
+    }
+
+    boolean hasLeader() {
+        return statuses().stream().anyMatch(status -> status.ready() && status.role() == NodeStatus.Role.LEADER);
+    }
+
+    private static Map<String, Optional<NodeStatus>> ask(
+            ClientRuntime runtime, List<String> addresses, Duration timeout) {
+        Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
+        for (String address : addresses) {
+            NodeHandle node = NodeHandle.open(runtime, address);
+            calls.put(address, node.status(timeout).handle((status, failure) -> {
+                node.close();
+                return Optional.ofNullable(status);
+            }));
+        }
+        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
+        calls.forEach((address, call) -> answers.put(address, call.join()));
+        return answers;
+    }
+}

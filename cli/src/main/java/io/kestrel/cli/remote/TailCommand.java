@@ -1,0 +1,82 @@
+package io.kestrel.cli.remote;
+
+import io.kestrel.cli.Output;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Subscription;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "tail",
+        sortOptions = false,
+        description = {
+            "Print matching events as they commit.",
+            "If its node fails it carries on from another, with no gap and no repeat."
+        },
+        footer = "%n" + QuerySyntax.HELP + """
+
+
+        Examples:
+          kestrel tail --tag show:7
+          kestrel tail --after 0 --json      all of history, then live""")
+public final class TailCommand implements Runnable {
+    private static final int RECENT_EVENTS = 10;
+
+    @Mixin
+    Filter filter = new Filter();
+
+    @Option(
+            names = "--after",
+            paramLabel = "POSITION",
+            description = "Begin after this position. Default: with the last 10 matches.")
+    @Nullable
+    Long after;
+
+    @Option(
+            names = {"-n", "--limit"},
+            paramLabel = "N",
+            description = "End after this many events. Default: never.")
+    long limit = Selection.NO_LIMIT;
+
+    @Mixin
+    Connection connection = new Connection();
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public void run() {
+        Query query = filter.query();
+        try (KestrelClient client = connection.open();
+                Subscription subscription = client.subscribe(query, start(client, query))) {
+            long printed = 0;
+            while (printed < limit && !output.isClosed()) {
+                for (StoredEvent event : subscription.next().events()) {
+                    if (printed++ < limit) EventFormat.print(event, output);
+                }
+            }
+        }
+    }
+
+    /** It reads even when told where to begin, since a subscription would wait in silence for a cluster that is not there. */
+    private Position start(KestrelClient client, Query query) {
+        ReadResult recent =
+                client.read(Read.of(Selection.events(query).backwards().limit(after == null ? RECENT_EVENTS : 0))
+                        .with(Consistency.ANY));
+        if (after != null) return Position.of(after);
+        List<StoredEvent> events = recent.first().events();
+        return events.isEmpty()
+                ? recent.head()
+                : Position.of(events.getLast().position().value() - 1);
+    }
+}
