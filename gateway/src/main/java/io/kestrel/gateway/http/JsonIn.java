@@ -158,7 +158,11 @@ public final class JsonIn {
     }
 
     private String fieldName() {
-        return parser.getParsingContext().getCurrentName();
+        try {
+            return parser.currentName();
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
     }
 
     private void expect(JsonToken token, String wanted) {
