@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.cli.bench.BenchCommand;
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.node.NodeCommand;
@@ -51,7 +52,8 @@ public final class Main {
             ReadCommand.class,
             TailCommand.class,
             StatusCommand.class,
-            MemberCommand.class);
+            MemberCommand.class,
+            BenchCommand.class);
 
     @Option(
             names = {"-h", "--help"},

@@ -53,7 +53,11 @@ public final class TicketEvents {
     }
 
     public static Query ofShow(String show) {
-        return Query.tagged(SHOW + show);
+        return Query.tagged(showTag(show));
+    }
+
+    public static String showTag(String show) {
+        return SHOW + show;
     }
 
     public static Query ofSeat(String show, String seat) {

@@ -45,6 +45,11 @@ public record NodeSpec(
         return new NodeSpec(id, dataDir, grpc, http, moved, moved, prefix, jvmFlags, mainClass, arguments);
     }
 
+    public NodeSpec withGrpcHost(String host) {
+        String moved = host + ":" + port(grpc);
+        return new NodeSpec(id, dataDir, moved, http, peer, advertisedPeer, prefix, jvmFlags, mainClass, arguments);
+    }
+
     public NodeSpec withAdvertisedPeer(String address) {
         return new NodeSpec(id, dataDir, grpc, http, peer, address, prefix, jvmFlags, mainClass, arguments);
     }
@@ -90,7 +95,7 @@ public record NodeSpec(
         return List.copyOf(command);
     }
 
-    private static String classPath() {
+    public static String classPath() {
         String separator = System.getProperty("path.separator");
         return Arrays.stream(System.getProperty("java.class.path").split(separator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())

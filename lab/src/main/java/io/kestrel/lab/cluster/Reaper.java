@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Ends node processes when this one ends, even if it is killed and they are frozen. A shell reads the list of live
  * pids from a pipe, and kills the last list it got when the pipe closes.
  */
-final class Reaper {
+public final class Reaper {
     private static final String SCRIPT =
             "trap '' INT TERM HUP; while read -r line; do pids=$line; done; [ -z \"$pids\" ] || kill -9 $pids";
     private static final Set<Long> PIDS = new TreeSet<>();
@@ -21,7 +21,7 @@ final class Reaper {
 
     private Reaper() {}
 
-    static synchronized void watch(Process process) {
+    public static synchronized void watch(Process process) {
         PIDS.add(process.pid());
         publish();
         process.onExit().thenRun(() -> forget(process.pid()));

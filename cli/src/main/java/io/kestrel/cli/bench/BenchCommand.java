@@ -1,0 +1,69 @@
+package io.kestrel.cli.bench;
+
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.lab.bench.floor.FloorScenario;
+import io.kestrel.lab.bench.onsale.FailoverScenario;
+import io.kestrel.lab.bench.onsale.Fault;
+import io.kestrel.lab.bench.onsale.OnSaleScenario;
+import io.kestrel.lab.bench.peers.*;
+import io.kestrel.lab.bench.spread.SpreadScenario;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One method for each scenario. */
+@Command(
+        name = "bench",
+        description = "Measure one scenario on real node processes, and audit the log afterwards.",
+        synopsisSubcommandLabel = "SCENARIO",
+        commandListHeading = "Scenarios:%n",
+        footer = """
+
+        A missed target is printed as missed. Only a failed audit makes the exit code 1.
+
+        Examples:
+          kestrel bench onsale --scale 0.1
+          kestrel bench spread --peers --json
+          kestrel bench onsale --connect 10.0.0.1:50051""")
+public final class BenchCommand {
+    @Command(description = "The main job: 120,000 appends a second from 400 servers, while a hot show opens.")
+    int onsale(
+            @Mixin BenchRunner runner,
+            @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor) {
+        return runner.run(new OnSaleScenario(!noFloor));
+    }
+
+    @Command(description = "The same bytes a second through bare replication.")
+    int floor(@Mixin BenchRunner runner) {
+        return runner.run(new FloorScenario());
+    }
+
+    @Command(description = "The highest rate of simple purchases that keeps their p99 under 50 ms.")
+    int spread(
+            @Mixin BenchRunner runner,
+            @Option(names = "--peers", description = "Measure PostgreSQL, etcd and UmaDB in the same way.")
+                    boolean peers) {
+        return runner.run(new SpreadScenario(peers ? List.of(new Postgres(), new Etcd(), new UmaDb()) : List.of()));
+    }
+
+    @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")
+    int failover(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--faults",
+                            split = ",",
+                            paramLabel = "FAULT",
+                            defaultValue = "kill,pause,partition,planned,follower,rolling",
+                            description = "Default: ${DEFAULT-VALUE}.")
+                    List<Fault> faults,
+            @Option(
+                            names = "--times",
+                            paramLabel = "N",
+                            defaultValue = "5",
+                            description = "How often each. Default: 5.")
+                    int times) {
+        if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
+        return runner.run(new FailoverScenario(faults, times));
+    }
+}

@@ -1,0 +1,62 @@
+package io.kestrel.lab.bench;
+
+import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.cluster.JvmFlags;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.Stream;
+
+/**
+ * What every scenario can be told.
+ *
+ * @param scale multiplies rates and sizes, but not times
+ * @param length how long to measure, if not the scenario's own time
+ * @param warmUp how long to warm up, if not the scenario's own time
+ * @param rate committed appends a second, if not the scenario's own rate; it is not scaled
+ * @param dir where the run makes its own temporary folder
+ * @param connect the gRPC addresses of a running cluster; if empty, the run starts its own
+ * @param jvmFlags for each node that the run starts, after the usual ones
+ * @param nodeArguments for each {@code kestrel node} that the run starts, after the usual ones
+ */
+public record BenchOptions(
+        long seed,
+        double scale,
+        Optional<Duration> length,
+        Optional<Duration> warmUp,
+        OptionalDouble rate,
+        int nodes,
+        Path dir,
+        List<String> connect,
+        List<String> jvmFlags,
+        List<String> nodeArguments) {
+    /** Below this, nodes get small heaps and start quickly. */
+    private static final double LIGHT_SCALE = 0.01;
+
+    public static BenchOptions of(long seed, double scale, Path dir) {
+        return new BenchOptions(
+                seed,
+                scale,
+                Optional.empty(),
+                Optional.empty(),
+                OptionalDouble.empty(),
+                3,
+                dir,
+                List.of(),
+                List.of(),
+                List.of());
+    }
+
+    /** The on-sale that these options ask for, before {@link OnSalePlan#lasting} fits it to a length. */
+    public OnSalePlan plan() {
+        OnSalePlan plan = OnSalePlan.scaled(scale, seed);
+        return plan.withRate(rate.orElse(plan.rate())).withWarmUp(warmUp.orElse(plan.warmUp()));
+    }
+
+    public List<String> nodeJvmFlags() {
+        List<String> usual = scale < LIGHT_SCALE ? JvmFlags.light() : JvmFlags.forSpeed(nodes);
+        return Stream.concat(usual.stream(), jvmFlags.stream()).toList();
+    }
+}

@@ -1,0 +1,148 @@
+package io.kestrel.lab.bench;
+
+import io.kestrel.lab.bench.measure.Timeline;
+import io.kestrel.lab.bench.measure.Timeline.Chart;
+import io.kestrel.lab.bench.report.HtmlReport;
+import io.kestrel.lab.bench.report.Numbers;
+import io.kestrel.lab.bench.report.Report;
+import io.kestrel.lab.cluster.ClusterException;
+import io.kestrel.lab.cluster.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One run of one scenario: its options, its report, its progress lines and its temporary folder. */
+public final class Run implements AutoCloseable {
+    private static final int PROGRESS_EVERY_SECONDS = 5;
+    /** An event's tags, key, framing and index entries. */
+    private static final int OVERHEAD_BYTES = 180;
+
+    private final BenchOptions options;
+    private final Consumer<String> progress;
+    private final Report report;
+    private final Path folder;
+    private final Path reports;
+    private final Map<String, Timeline> timelines = new LinkedHashMap<>();
+    private final Thread cleanUpOnSignal = new Thread(this::cleanUpAfterSignal, "bench-clean-up");
+    private int folders;
+
+    /** @param reports a folder for what is kept: the page with the plots, and the nodes' output */
+    public Run(String scenario, BenchOptions options, Path reports, Consumer<String> progress) {
+        this.reports = reports;
+        this.options = options;
+        this.progress = progress;
+        report = new Report(scenario, options.seed());
+        try {
+            folder = Files.createTempDirectory(Files.createDirectories(options.dir()), "kestrel-bench-")
+                    .toAbsolutePath();
+        } catch (IOException e) {
+            throw new ClusterException("Cannot make a folder in " + options.dir() + ". Choose another with --dir.", e);
+        }
+        Runtime.getRuntime().addShutdownHook(cleanUpOnSignal);
+    }
+
+    public BenchOptions options() {
+        return options;
+    }
+
+    public Report report() {
+        return report;
+    }
+
+    public void say(String line) {
+        progress.accept(line);
+    }
+
+    /** A path for one part of the run. Nothing is there yet, and nothing will be after the run. */
+    public Path newFolder(String name) {
+        return folder.resolve(++folders + "-" + name);
+    }
+
+    /** Its plots go into the report under {@code title}, and its samples into the progress lines. */
+    public Timeline newTimeline(String title) {
+        var timeline = new Timeline(this::showProgress);
+        timelines.put(title, timeline);
+        return timeline;
+    }
+
+    public boolean hasDiskFor(double events, int dataBytes) {
+        return !options.connect().isEmpty() || diskBytesFor(events, dataBytes) < freeDiskBytes();
+    }
+
+    /** A disk that fills up half way would waste the run, and trouble whatever else uses it. */
+    public void requireDiskFor(double events, int dataBytes) {
+        if (hasDiskFor(events, dataBytes)) return;
+        throw new ClusterException(
+                "This run needs about %.0f GB in %s, which has %.0f GB free. Use --dir, --scale or --seconds."
+                        .formatted(diskBytesFor(events, dataBytes) / 1e9, options.dir(), freeDiskBytes() / 1e9));
+    }
+
+    public Path writeHtml() {
+        try {
+            return Files.writeString(
+                    Files.createDirectories(reports).resolve("index.html"), HtmlReport.render(report, timelines));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The nodes run in their folder of logs, so it also holds whatever a profiler wrote. */
+    void keepLogs(Path cluster) {
+        try {
+            Folders.copy(
+                    cluster.resolve("logs"), Files.createDirectories(reports).resolve(cluster.getFileName()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        timelines.values().forEach(Timeline::close);
+        try {
+            Runtime.getRuntime().removeShutdownHook(cleanUpOnSignal);
+        } catch (IllegalStateException endingAlready) {
+            return;
+        }
+        Folders.delete(folder);
+    }
+
+    private double diskBytesFor(double events, int dataBytes) {
+        return events * (dataBytes + OVERHEAD_BYTES) * options.nodes();
+    }
+
+    private double freeDiskBytes() {
+        try {
+            return (double) Files.getFileStore(folder).getUsableSpace();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void showProgress(Timeline timeline) {
+        long second = Math.round(timeline.seconds());
+        Map<String, Double> rates = timeline.latest(Chart.RATE);
+        rates.values().removeIf(rate -> rate == 0);
+        if (second % PROGRESS_EVERY_SECONDS != 0) return;
+        Map<String, Double> waits = timeline.latest(Chart.WAIT);
+        say("%4d s  a second: %s%s"
+                .formatted(
+                        second,
+                        rates.isEmpty() ? "nothing" : Numbers.describe(rates),
+                        waits.isEmpty() ? "" : " | p99 ms: " + Numbers.describe(waits)));
+    }
+
+    /** After Ctrl-C. The processes go first, or they would write new files while the old ones are deleted. */
+    private void cleanUpAfterSignal() {
+        for (ProcessHandle child : ProcessHandle.current().descendants().toList()) {
+            child.destroyForcibly();
+            child.onExit().completeOnTimeout(child, 1, TimeUnit.SECONDS).join();
+        }
+        Folders.delete(folder);
+    }
+}

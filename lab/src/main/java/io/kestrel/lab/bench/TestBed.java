@@ -1,0 +1,192 @@
+package io.kestrel.lab.bench;
+
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.bench.audit.Ledger;
+import io.kestrel.lab.bench.audit.LogAudit;
+import io.kestrel.lab.bench.audit.NodeCopy;
+import io.kestrel.lab.bench.audit.TicketRules;
+import io.kestrel.lab.bench.measure.ProcessUse;
+import io.kestrel.lab.bench.measure.Timeline;
+import io.kestrel.lab.bench.measure.Timeline.Chart;
+import io.kestrel.lab.cluster.ClusterException;
+import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.cluster.LocalCluster;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.tickets.Rules;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster under measurement, with the client threads, the instruments and the ledger that a load on it needs. */
+public final class TestBed implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final int PROCESSES_PLOTTED = 6;
+
+    private final ClientRuntime runtime;
+    private final @Nullable LocalCluster cluster;
+    private final List<String> addresses;
+    private final Timeline timeline;
+    private final ProcessUse processes;
+    private final KestrelClient observer;
+    private final Ledger ledger;
+    private @Nullable Run owner;
+
+    private TestBed(@Nullable LocalCluster cluster, List<String> addresses, Timeline timeline, double scale) {
+        this.cluster = cluster;
+        this.addresses = addresses;
+        this.timeline = timeline;
+        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        runtime = ClientRuntime.start(
+                Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
+        processes = new ProcessUse(this::pids);
+        observer = newClient(PATIENCE);
+        ledger = new Ledger(observer.read(NodeCopy.HEAD).head());
+        plotProcesses();
+    }
+
+    /** On a cluster that the caller started, and will stop. */
+    public static TestBed on(LocalCluster cluster, Timeline timeline, double scale) {
+        return new TestBed(cluster, cluster.grpcAddresses(), timeline, scale);
+    }
+
+    /** On the cluster that the run is to connect to, or else on a new one that {@link #close} deletes. */
+    public static TestBed open(Run run, String title) {
+        BenchOptions options = run.options();
+        if (options.connect().isEmpty()) return start(run, title, spec -> spec, NodeSpec::grpc);
+        return new TestBed(null, options.connect(), run.newTimeline(title), options.scale());
+    }
+
+    /** On a new cluster, whose nodes the clients reach at {@code clientAddress}. */
+    public static TestBed start(
+            Run run, String title, UnaryOperator<NodeSpec> customiser, Function<NodeSpec, String> clientAddress) {
+        BenchOptions options = run.options();
+        run.say("Starting " + options.nodes() + " nodes for " + title);
+        LocalCluster cluster = LocalCluster.start(ClusterOptions.in(run.newFolder("cluster"))
+                .nodes(options.nodes())
+                .customise(spec -> spec.withJvmFlags(options.nodeJvmFlags())
+                        .plusArguments(options.nodeArguments().toArray(String[]::new)))
+                .customise(customiser));
+        try {
+            List<String> addresses = cluster.nodes().stream()
+                    .map(LocalNode::spec)
+                    .map(clientAddress)
+                    .toList();
+            var bed = new TestBed(cluster, addresses, run.newTimeline(title), options.scale());
+            bed.owner = run;
+            return bed;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public LocalCluster cluster() {
+        if (cluster == null)
+            throw new ClusterException("This scenario needs a cluster of its own. Leave out --connect.");
+        return cluster;
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    public ProcessUse processes() {
+        return processes;
+    }
+
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    /** Keeps this run's seats, fans and codes apart from those of earlier runs on the same log. */
+    public String idPrefix() {
+        long start = ledger.start().value();
+        return start == 0 ? "" : Long.toString(start, Character.MAX_RADIX) + ".";
+    }
+
+    /** With connections of its own. The caller closes it. */
+    public KestrelClient newClient(Duration deadline) {
+        return KestrelClient.builder(addresses)
+                .runtime(runtime)
+                .timeout(deadline)
+                .build();
+    }
+
+    public List<String> addresses() {
+        return addresses;
+    }
+
+    /** Of any one node. */
+    public NodeStatus status() {
+        return observer.status();
+    }
+
+    /** Reads the log from every node that is up, and returns the violations. The load must have stopped. */
+    public List<String> audit(Rules rules) {
+        timeline.endPlots();
+        List<NodeCopy> copies = nodesToAudit().stream()
+                .map(address -> new NodeCopy(runtime, address))
+                .toList();
+        try {
+            var audit = new LogAudit(ledger, copies, new TicketRules(rules));
+            timeline.rate(Chart.RATE, "events audited", audit::eventsRead);
+            return audit.run(PATIENCE);
+        } finally {
+            copies.forEach(NodeCopy::close);
+        }
+    }
+
+    @Override
+    public void close() {
+        timeline.close();
+        observer.close();
+        runtime.close();
+        if (owner == null || cluster == null) return;
+        for (LocalNode node : cluster.nodes()) {
+            if (node.endedByItself()) owner.report().note(node + " ended by itself. " + node.describe());
+        }
+        // Politely, because profilers write their findings on the way out.
+        if (!owner.options().jvmFlags().isEmpty()) cluster.stopAll();
+        cluster.close();
+        owner.keepLogs(cluster.dir());
+        Folders.delete(cluster.dir());
+    }
+
+    private List<String> nodesToAudit() {
+        if (cluster == null) {
+            List<Member> members = status().members();
+            return members.stream().map(Member::grpcAddress).toList();
+        }
+        // This fails if a node has crashed, so a run never passes on the survivors alone.
+        cluster.awaitReady();
+        return cluster.nodes().stream()
+                .filter(LocalNode::isAlive)
+                .map(node -> node.spec().grpc())
+                .toList();
+    }
+
+    private Map<String, Long> pids() {
+        if (cluster == null) return Map.of();
+        return cluster.nodes().stream()
+                .filter(LocalNode::isAlive)
+                .collect(Collectors.toMap(LocalNode::id, LocalNode::pid));
+    }
+
+    private void plotProcesses() {
+        for (String name : processes.cpuSeconds().keySet().stream()
+                .limit(PROCESSES_PLOTTED)
+                .toList()) {
+            timeline.rate(Chart.CORES, name, () -> processes.cpuSeconds(name));
+            timeline.gauge(Chart.MEMORY, name, () -> processes.residentMiB(name));
+        }
+    }
+}

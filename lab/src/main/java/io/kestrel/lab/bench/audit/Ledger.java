@@ -1,0 +1,96 @@
+package io.kestrel.lab.bench.audit;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAccumulator;
+import org.jspecify.annotations.Nullable;
+
+/** What the load was told: each acknowledged event by its position, at four bytes an event. Thread-safe. */
+public final class Ledger {
+    static final int NOTHING = 0;
+    private static final int PAGE_BITS = 16;
+    private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+
+    /** One event of an append that got no answer, which may be in the log or not, but only whole. */
+    record Doubt(List<Event> append, int index) {}
+
+    private final long start;
+    private final Map<Long, AtomicIntegerArray> pages = new ConcurrentHashMap<>();
+    private final Map<Event, Doubt> doubts = new ConcurrentHashMap<>();
+    private final List<Witness> witnesses = new CopyOnWriteArrayList<>();
+    private final LongAccumulator highest;
+    private final Violations violations = new Violations();
+
+    /** @param start the head before the run; whatever follows it must be accounted for here */
+    public Ledger(Position start) {
+        this.start = start.value();
+        highest = new LongAccumulator(Math::max, this.start);
+    }
+
+    public Position start() {
+        return Position.of(start);
+    }
+
+    public void acknowledged(AppendResult.Committed answer, List<Event> events) {
+        long first = answer.first().value();
+        long last = answer.last().value();
+        if (first <= start || last - first + 1 != events.size()) {
+            violations.add("an append of %s events was acknowledged at %s to %s".formatted(events.size(), first, last));
+            return;
+        }
+        for (int i = 0; i < events.size(); i++) {
+            long position = first + i;
+            AtomicIntegerArray page =
+                    pages.computeIfAbsent(position >>> PAGE_BITS, absent -> new AtomicIntegerArray(PAGE_MASK + 1));
+            if (!page.compareAndSet((int) (position & PAGE_MASK), NOTHING, Fingerprints.of(events.get(i)))) {
+                violations.add("position " + position + " was acknowledged to two appends");
+            }
+        }
+        highest.accumulate(last);
+    }
+
+    /** An append that was sent and got no final answer. Its events must differ from all others. */
+    public void inDoubt(List<Event> append) {
+        for (int i = 0; i < append.size(); i++) doubts.put(append.get(i), new Doubt(append, i));
+    }
+
+    /** An answer that cannot be right, whatever the log holds. */
+    public void wrongAnswer(String what) {
+        violations.add(what);
+    }
+
+    /** Registers a subscriber that starts at {@link #start} and follows one tag, or with null everything. */
+    public Witness witness(@Nullable String tag) {
+        var witness = new Witness(tag, start);
+        witnesses.add(witness);
+        return witness;
+    }
+
+    int fingerprintAt(long position) {
+        AtomicIntegerArray page = pages.get(position >>> PAGE_BITS);
+        return page == null ? NOTHING : page.get((int) (position & PAGE_MASK));
+    }
+
+    @Nullable
+    Doubt doubtAbout(Event event) {
+        return doubts.get(event);
+    }
+
+    long highestAcknowledged() {
+        return highest.get();
+    }
+
+    List<Witness> witnesses() {
+        return witnesses;
+    }
+
+    Violations violations() {
+        return violations;
+    }
+}

@@ -1,0 +1,85 @@
+package io.kestrel.lab.bench.audit;
+
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.NodeHandle;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** The log as one running node serves it, with no other node to fall back on. */
+public final class NodeCopy implements LogCopy, AutoCloseable {
+    /** A fresh read of nothing, for its head. */
+    public static final Read HEAD = Read.of(Selection.count(Query.tagged("bench:nothing")));
+
+    private static final int PAGE_EVENTS = 4_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final String address;
+    private final NodeHandle node;
+
+    public NodeCopy(ClientRuntime runtime, String address) {
+        this.address = address;
+        node = NodeHandle.open(runtime, address);
+    }
+
+    @Override
+    public String name() {
+        return "the node at " + address;
+    }
+
+    @Override
+    public long head() {
+        return answerTo(HEAD, node.read(HEAD, TIMEOUT)).head().value();
+    }
+
+    @Override
+    public void read(long after, long through, Consumer<StoredEvent> reader) {
+        Read asked = page(after, through);
+        CompletableFuture<ReadResult> coming = node.read(asked, TIMEOUT);
+        while (true) {
+            List<StoredEvent> events = answerTo(asked, coming).first().events();
+            boolean more = !events.isEmpty() && events.getLast().position().value() < through;
+            if (more) {
+                asked = page(events.getLast().position().value(), through);
+                coming = node.read(asked, TIMEOUT);
+            }
+            events.forEach(reader);
+            if (!more) return;
+        }
+    }
+
+    @Override
+    public void close() {
+        node.close();
+    }
+
+    private static Read page(long after, long through) {
+        Selection page = Selection.events(Query.ALL).after(Position.of(after)).before(Position.of(through + 1));
+        return Read.of(page.limit(PAGE_EVENTS)).with(Consistency.atLeast(Position.of(through)));
+    }
+
+    /** A node that is busy, or still catching up, is asked again. */
+    private ReadResult answerTo(Read read, CompletableFuture<ReadResult> firstTry) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        for (CompletableFuture<ReadResult> attempt = firstTry; ; attempt = node.read(read, TIMEOUT)) {
+            try {
+                return attempt.join();
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof UnavailableException) || System.nanoTime() - deadline > 0) throw e;
+                LockSupport.parkNanos(100_000_000);
+            }
+        }
+    }
+}

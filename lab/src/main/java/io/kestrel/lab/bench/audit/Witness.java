@@ -1,0 +1,65 @@
+package io.kestrel.lab.bench.audit;
+
+import io.kestrel.model.Delivery;
+import io.kestrel.model.StoredEvent;
+import org.jspecify.annotations.Nullable;
+
+/** A digest of all that one subscriber was given. Thread-safe. */
+public final class Witness {
+    /** A set of events with their positions, in sixteen bytes. */
+    static final class Digest {
+        long count;
+        long sum;
+
+        void add(long placed) {
+            count++;
+            sum += placed;
+        }
+    }
+
+    private final @Nullable String tag;
+    private final Digest seen = new Digest();
+    private long through;
+    private @Nullable String fault;
+
+    Witness(@Nullable String tag, long after) {
+        this.tag = tag;
+        through = after;
+    }
+
+    public synchronized void saw(Delivery delivery) {
+        for (StoredEvent event : delivery.events()) {
+            long position = event.position().value();
+            if (position <= through) failed("was given position " + position + " after " + through);
+            through = position;
+            seen.add(Fingerprints.placed(event));
+        }
+        through = Math.max(through, delivery.through().value());
+    }
+
+    public synchronized void failed(String how) {
+        if (fault == null) fault = how;
+    }
+
+    @Nullable
+    String tag() {
+        return tag;
+    }
+
+    synchronized boolean isDone(long head) {
+        return through >= head || fault != null;
+    }
+
+    synchronized void compare(Digest log, long head, Violations violations) {
+        String who = "a subscriber to " + (tag == null ? "everything" : tag);
+        if (fault != null) {
+            violations.add(who + " " + fault);
+        } else if (through != head) {
+            violations.add(who + " reached " + through + ", but the log ends at " + head);
+        } else if (seen.count != log.count) {
+            violations.add(who + " saw " + seen.count + " events, but the log has " + log.count);
+        } else if (seen.sum != log.sum) {
+            violations.add(who + " saw other events than the log has");
+        }
+    }
+}

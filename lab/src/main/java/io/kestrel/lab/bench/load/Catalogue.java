@@ -1,0 +1,66 @@
+package io.kestrel.lab.bench.load;
+
+import io.kestrel.lab.bench.measure.Zipf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** The shows and the fans of one on-sale. Thread-safe. */
+final class Catalogue {
+    private static final int STADIUMS = 5;
+    private static final double STADIUM_SHARE = 0.03;
+    private static final int SMALLEST_HALL = 6;
+    private static final int FANS_PER_BOT = 4_000;
+
+    private final String prefix;
+    private final int fans;
+    private final List<Show> byDemand = new ArrayList<>();
+    private final Zipf demand;
+    private final Zipf botActivity;
+
+    /** @param prefix starts every id, to keep this run apart from earlier ones on the same log */
+    Catalogue(OnSalePlan plan, String prefix) {
+        this.prefix = prefix;
+        fans = plan.fans();
+        demand = new Zipf(plan.shows());
+        botActivity = new Zipf(Math.max(1, fans / FANS_PER_BOT));
+        var random = new SplittableRandom(plan.seed());
+        int stadiumSeats = (int) (plan.seats() * STADIUM_SHARE);
+        int hallSeats = (plan.seats() - STADIUMS * stadiumSeats) / (plan.shows() - STADIUMS);
+        for (int rank = 0; rank < plan.shows(); rank++) {
+            int seats = rank < STADIUMS ? stadiumSeats : hallSeats / 2 + random.nextInt(hallSeats + 1);
+            byDemand.add(new Show(prefix + rank, Math.max(SMALLEST_HALL, seats)));
+        }
+    }
+
+    String id(String name) {
+        return prefix + name;
+    }
+
+    /** Rank 0 is most in demand. */
+    Show show(int rank) {
+        return byDemand.get(rank % byDemand.size());
+    }
+
+    /** By demand, sold out or not. */
+    Show wantedShow(RandomGenerator random) {
+        return byDemand.get(demand.next(random));
+    }
+
+    /** By demand, among the shows that still offer this many seats. If hardly any does, this one may not either. */
+    Show showWithRoom(int seats, RandomGenerator random) {
+        Show show = wantedShow(random);
+        for (int tries = 0; tries < 200 && show.offered() < seats; tries++) show = wantedShow(random);
+        return show;
+    }
+
+    String fan(RandomGenerator random) {
+        return prefix + random.nextInt(fans);
+    }
+
+    /** One of a few fans who come back all the time. */
+    String bot(RandomGenerator random) {
+        return prefix + "bot" + botActivity.next(random);
+    }
+}

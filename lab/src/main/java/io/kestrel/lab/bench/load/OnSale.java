@@ -1,0 +1,149 @@
+package io.kestrel.lab.bench.load;
+
+import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.measure.WarmUp;
+import io.kestrel.tickets.Rules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A running on-sale. The caller sets its course, one phase after another:
+ *
+ * <pre>{@code
+ * try (OnSale sale = OnSale.start(bed, plan)) {
+ *     sale.warmUp();
+ *     Phase calm = sale.measure(Duration.ofSeconds(10));
+ *     Phase rough = sale.measure(() -> { cluster.leader().kill(); Pacer.sleep(Duration.ofSeconds(10)); });
+ *     List<String> violations = sale.stopAndAudit();   // only now are the phases' waits complete
+ * }
+ * }</pre>
+ */
+public final class OnSale implements AutoCloseable {
+    /** Arrivals are random, so aiming at the rate itself would miss it in every second run. */
+    private static final double HEADROOM = 1.005;
+
+    private static final double APPENDS_PER_PACER = 30_000;
+    private static final int LONGEST_BACKLOG_SECONDS = 5;
+    private static final Duration PATIENCE = ApplicationServers.DEADLINE.plusSeconds(10);
+
+    private final TestBed bed;
+    private final OnSalePlan plan;
+    private final Rules rules;
+    private final SplittableRandom random;
+    private final Catalogue catalogue;
+    private final Meter meter;
+    private final ApplicationServers servers;
+    private final Subscribers subscribers;
+    private final List<Shoppers> shoppers = new ArrayList<>();
+    private final List<Phase> phases = new ArrayList<>();
+    private final long startNanos;
+    private int hotShows;
+
+    private OnSale(TestBed bed, OnSalePlan plan, Rules rules) {
+        this.bed = bed;
+        this.plan = plan;
+        this.rules = rules;
+        random = new SplittableRandom(plan.seed());
+        catalogue = new Catalogue(plan, bed.idPrefix());
+        int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS) + plan.crowd() + 10_000;
+        meter = new Meter(bed.timeline(), bed.processes(), mostInFlight);
+        servers = new ApplicationServers(bed, plan.servers(), rules, meter);
+        subscribers = new Subscribers(plan, catalogue, servers.clients(), meter, bed);
+        var payloads = new Payloads(plan.seed(), plan.dataBytes());
+        for (int i = 0; i < Math.ceil(plan.rate() / APPENDS_PER_PACER); i++) {
+            shoppers.add(new Shoppers(new Pacer("bench-pacer-" + i, random.split()), catalogue, payloads, servers));
+        }
+        startNanos = System.nanoTime();
+    }
+
+    /** Returns with the load running. */
+    public static OnSale start(TestBed bed, OnSalePlan plan) {
+        return start(bed, plan, new Rules(Rules.STANDARD.ticketsPerFan(), plan.promoUses(), false));
+    }
+
+    public static OnSale start(TestBed bed, OnSalePlan plan, Rules rules) {
+        var sale = new OnSale(bed, plan, rules);
+        for (Shoppers share : sale.shoppers) share.start(nanos -> sale.rateAt(nanos) / sale.shoppers.size());
+        return sale;
+    }
+
+    public Meter meter() {
+        return meter;
+    }
+
+    public ApplicationServers servers() {
+        return servers;
+    }
+
+    /** Returns when the plan's warm-up is over. */
+    public void warmUp() {
+        Pacer.sleepUntil(startNanos + plan.warmUp().toNanos());
+        bed.timeline().mark("warm");
+    }
+
+    public Phase measure(Duration time) {
+        return measure(() -> Pacer.sleep(time));
+    }
+
+    /** The phase lasts as long as {@code course} runs. */
+    public Phase measure(Runnable course) {
+        meter.endPhase();
+        course.run();
+        Phase phase = meter.endPhase();
+        phases.add(phase);
+        return phase;
+    }
+
+    /**
+     * Sends the plan's crowd to a new stadium with a new code, arriving at random within {@code window}. Returns at
+     * once; the future completes when every buyer has had an answer or given up.
+     */
+    public CompletableFuture<Void> openHotShow(Duration window) {
+        bed.timeline().mark("hot show");
+        String name = catalogue.id("hot" + hotShows++);
+        var stadium = new Show(name, plan.crowd() * 6 / 5);
+        var waiting = new AtomicInteger(plan.crowd());
+        var answered = new CompletableFuture<Void>();
+        Runnable onAnswer = () -> {
+            if (waiting.decrementAndGet() == 0) answered.complete(null);
+        };
+        // A little ahead, so that the time it takes to schedule the buyers is not counted as their wait.
+        long opening = System.nanoTime() + Duration.ofMillis(100).toNanos();
+        for (int i = 0; i < plan.crowd(); i++) {
+            long arrival = opening + random.nextLong(window.toNanos() + 1);
+            shoppers.get(i % shoppers.size()).joinCrowd(arrival, stadium, name, onAnswer);
+        }
+        return answered;
+    }
+
+    /** Stops the arrivals and waits for the answers. */
+    public void stop() {
+        shoppers.forEach(Shoppers::close);
+        meter.awaitIdle(PATIENCE);
+        for (Phase phase : phases) meter.awaitAnswers(phase, Duration.ZERO);
+    }
+
+    /** Stops, audits the log on every node that is up, and returns the violations. */
+    public List<String> stopAndAudit() {
+        stop();
+        return bed.audit(rules);
+    }
+
+    @Override
+    public void close() {
+        shoppers.forEach(Shoppers::close);
+        subscribers.close();
+        servers.close();
+    }
+
+    private double rateAt(long nanos) {
+        return plan.rate() * HEADROOM * WarmUp.share(nanos - startNanos, plan.warmUp());
+    }
+}

@@ -1,0 +1,44 @@
+package io.kestrel.lab.bench.load;
+
+import io.kestrel.model.Data;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/** Event data: a serial number, so that no two are equal, then text that compresses about as well as real JSON. */
+public final class Payloads {
+    private static final int POOL_BYTES = 16 << 20;
+    private static final int SERIAL_BYTES = Long.BYTES;
+    private static final List<String> FIELDS =
+            List.of("price", "fee", "session", "device", "queue", "referrer", "basket", "card", "locale", "trace");
+
+    private final byte[] pool;
+    private final int meanBytes;
+    private final AtomicLong serial;
+
+    public Payloads(long seed, int meanBytes) {
+        var random = new SplittableRandom(seed);
+        var text = new StringBuilder(POOL_BYTES + 64);
+        while (text.length() < POOL_BYTES) {
+            text.append('"').append(FIELDS.get(random.nextInt(FIELDS.size()))).append("\":\"");
+            text.append(Long.toHexString(random.nextLong() >>> random.nextInt(56)))
+                    .append("\",");
+        }
+        pool = text.toString().getBytes(StandardCharsets.US_ASCII);
+        serial = new AtomicLong(random.nextLong());
+        this.meanBytes = meanBytes;
+    }
+
+    /** Between half and one and a half times the mean size. Thread-safe. */
+    public Data next(RandomGenerator random) {
+        int size = Math.max(SERIAL_BYTES, meanBytes / 2 + random.nextInt(meanBytes + 1));
+        int from = random.nextInt(pool.length - size);
+        byte[] bytes = Arrays.copyOfRange(pool, from, from + size);
+        long number = serial.getAndIncrement();
+        for (int i = 0; i < SERIAL_BYTES; i++) bytes[i] = (byte) ('0' + ((number >>> (6 * i)) & 63));
+        return Data.wrap(bytes);
+    }
+}

@@ -1,0 +1,73 @@
+package io.kestrel.lab.bench.load;
+
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Subscription;
+import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.audit.Ledger;
+import io.kestrel.lab.bench.audit.Witness;
+import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.model.Query;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.tickets.TicketEvents;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The read views of an on-sale. Their lag runs from an event's timestamp, which is given before it is replicated. */
+final class Subscribers implements AutoCloseable {
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final Meter meter;
+    private final Ledger ledger;
+    /** Whoever reads everything is a service of its own, and does not hold up a server's buyers. */
+    private final ClientRuntime readersThreads;
+
+    Subscribers(OnSalePlan plan, Catalogue catalogue, List<KestrelClient> clients, Meter meter, TestBed bed) {
+        this.meter = meter;
+        ledger = bed.ledger();
+        readersThreads = ClientRuntime.start(Math.max(1, plan.readers()));
+        for (int i = 0; i < plan.readers(); i++) {
+            subscribe(
+                    KestrelClient.builder(bed.addresses())
+                            .runtime(readersThreads)
+                            .build(),
+                    null);
+        }
+        for (int i = 0; i < plan.followers(); i++) {
+            subscribe(
+                    clients.get(i % clients.size()),
+                    TicketEvents.showTag(catalogue.show(i).id()));
+        }
+    }
+
+    @Override
+    public void close() {
+        subscriptions.forEach(Subscription::close);
+        readersThreads.close();
+    }
+
+    private void subscribe(KestrelClient client, @Nullable String tag) {
+        Witness witness = ledger.witness(tag);
+        Subscription subscription = client.subscribe(tag == null ? Query.ALL : Query.tagged(tag), ledger.start());
+        subscriptions.add(subscription);
+        subscription
+                .forEach(delivery -> {
+                    timeLag(delivery.events());
+                    witness.saw(delivery);
+                })
+                .whenComplete((ended, failure) -> witness.failed("ended early: " + failure));
+    }
+
+    private void timeLag(List<StoredEvent> events) {
+        Instant now = Instant.now();
+        int from = 0;
+        for (int i = 1; i <= events.size(); i++) {
+            StoredEvent first = events.get(from);
+            if (i < events.size() && events.get(i).timestampMillis() == first.timestampMillis()) continue;
+            meter.delivered(Duration.between(first.timestamp(), now).toNanos(), i - from);
+            from = i;
+        }
+    }
+}

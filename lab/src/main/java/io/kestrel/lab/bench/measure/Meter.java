@@ -1,0 +1,166 @@
+package io.kestrel.lab.bench.measure;
+
+import io.kestrel.lab.bench.measure.Timeline.Chart;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times every call of a load, and files it under its {@link Phase}. One thread steps through the phases; any thread
+ * makes calls.
+ */
+public final class Meter {
+    private static final int REASONS_KEPT = 10;
+
+    private final ProcessUse processes;
+    private final int mostInFlight;
+    private final AtomicInteger inFlight = new AtomicInteger();
+    private final Map<String, LongAdder> failures = new ConcurrentHashMap<>();
+    private final LongAdder commits = new LongAdder();
+    private final LongAdder events = new LongAdder();
+    private final LongAdder refusals = new LongAdder();
+    private final LongAdder unanswered = new LongAdder();
+    private final RecentWaits recentBystanders = new RecentWaits();
+    private final RecentWaits recentCrowd = new RecentWaits();
+    private final RecentWaits recentLag = new RecentWaits();
+    private final RecentWaits recentLateness = new RecentWaits();
+    private volatile Phase previous;
+    private volatile Phase current;
+
+    /** @param mostInFlight beyond this many open calls, new ones go unanswered rather than exhaust the memory */
+    public Meter(Timeline timeline, ProcessUse processes, int mostInFlight) {
+        this.processes = processes;
+        this.mostInFlight = mostInFlight;
+        current = new Phase(processes);
+        previous = current;
+        timeline.rate(Chart.RATE, "committed", commits::sum);
+        timeline.rate(Chart.RATE, "events", events::sum);
+        timeline.rate(Chart.RATE, "refusals", refusals::sum);
+        timeline.rate(Chart.RATE, "unanswered", unanswered::sum);
+        timeline.gauge(Chart.WAIT, "buyers", recentBystanders::takeP99Ms);
+        timeline.gauge(Chart.WAIT, "crowd", recentCrowd::takeP99Ms);
+        timeline.gauge(Chart.WAIT, "subscribers", recentLag::takeP99Ms);
+        timeline.gauge(Chart.WAIT, "driver late", recentLateness::takeP99Ms);
+    }
+
+    /** Ends the current phase, returns it, and begins the next. Its waits are whole after {@link #awaitAnswers}. */
+    public Phase endPhase() {
+        Phase ended = current;
+        var next = new Phase(processes);
+        previous = ended;
+        current = next;
+        ended.end(next.startNanos);
+        return ended;
+    }
+
+    /** Waits for the calls of one phase, and counts those still open after {@code patience} as unanswered. */
+    public void awaitAnswers(Phase phase, Duration patience) {
+        Pacer.await(() -> phase.open.sum() <= 0, patience);
+        phase.bystanders.neverAnswered(Math.max(0, phase.open.sumThenReset()));
+    }
+
+    /** Whether every call ended within {@code patience}. */
+    public boolean awaitIdle(Duration patience) {
+        return Pacer.await(() -> inFlight.get() == 0, patience);
+    }
+
+    public int inFlight() {
+        return inFlight.get();
+    }
+
+    /** In all phases together. */
+    public long committed() {
+        return commits.sum();
+    }
+
+    /** Why calls went unanswered, and how many for each reason, in all phases together. */
+    public Map<String, Long> failures() {
+        Map<String, Long> counts = new TreeMap<>();
+        failures.forEach((reason, count) -> counts.put(reason, count.sum()));
+        return counts;
+    }
+
+    /** Null if too many calls are open. This one then counts as unanswered, and must not be made. */
+    public @Nullable Call begin(long intendedNanos, boolean inCrowd) {
+        Phase newest = current;
+        var call = new Call(intendedNanos - newest.startNanos < 0 ? previous : newest, intendedNanos, inCrowd);
+        long lateNanos = System.nanoTime() - intendedNanos;
+        call.phase.lateness.answered(lateNanos);
+        recentLateness.add(lateNanos, 1);
+        call.phase.open.increment();
+        if (inFlight.incrementAndGet() <= mostInFlight) return call;
+        call.unanswered("not sent, because " + mostInFlight + " calls were waiting already");
+        return null;
+    }
+
+    public void delivered(long lagNanos, int eventCount) {
+        current.subscriberLag.answered(lagNanos, eventCount);
+        recentLag.add(lagNanos, eventCount);
+    }
+
+    /** One purchase or other call, with all its retries. It ends in exactly one of three ways. */
+    public final class Call {
+        private final Phase phase;
+        private final long intendedNanos;
+        private final boolean inCrowd;
+
+        private Call(Phase phase, long intendedNanos, boolean inCrowd) {
+            this.phase = phase;
+            this.intendedNanos = intendedNanos;
+            this.inCrowd = inCrowd;
+        }
+
+        public void committed(String kind, int eventCount, int conflicts) {
+            long now = System.nanoTime();
+            Phase acknowledgedIn = current;
+            acknowledgedIn.gaps.committed(now);
+            acknowledgedIn
+                    .commitsByKind
+                    .computeIfAbsent(kind, first -> new LongAdder())
+                    .increment();
+            acknowledgedIn.events.add(eventCount);
+            acknowledgedIn.attempts.add(conflicts + 1L);
+            commits.increment();
+            events.add(eventCount);
+            answered(inCrowd ? phase.hotSales : phase.bystanders, now);
+        }
+
+        /** A rule said no, which is a final answer too. */
+        public void declined(int conflicts) {
+            Phase answeredIn = current;
+            answeredIn.declined.increment();
+            answeredIn.attempts.add(conflicts);
+            refusals.increment();
+            answered(inCrowd ? phase.hotRefusals : phase.bystanders, System.nanoTime());
+        }
+
+        public void unanswered(String reason) {
+            if (inCrowd) {
+                phase.hotSales.neverAnswered(1);
+                phase.hotRefusals.neverAnswered(1);
+            } else {
+                phase.bystanders.neverAnswered(1);
+            }
+            boolean kept = failures.size() < REASONS_KEPT || failures.containsKey(reason);
+            failures.computeIfAbsent(kept ? reason : "other reasons", first -> new LongAdder())
+                    .increment();
+            unanswered.increment();
+            end();
+        }
+
+        private void answered(Waits group, long nowNanos) {
+            group.answered(nowNanos - intendedNanos);
+            (inCrowd ? recentCrowd : recentBystanders).add(nowNanos - intendedNanos, 1);
+            end();
+        }
+
+        private void end() {
+            phase.open.decrement();
+            inFlight.decrementAndGet();
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.kestrel.lab.bench.measure;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The figures of one stretch of a run. A call belongs to the phase in which it was meant to start, however late its
+ * answer comes. A commit counts towards the rate of the phase in which it was acknowledged.
+ */
+public final class Phase {
+    final long startNanos;
+    final Waits bystanders = new Waits();
+    final Waits hotSales = new Waits();
+    final Waits hotRefusals = new Waits();
+    final Waits subscriberLag = new Waits();
+    final Waits lateness = new Waits();
+    final LongAdder open = new LongAdder();
+    final LongAdder attempts = new LongAdder();
+    final LongAdder declined = new LongAdder();
+    final LongAdder events = new LongAdder();
+    final Map<String, LongAdder> commitsByKind = new ConcurrentHashMap<>();
+    final Gaps gaps;
+
+    private final ProcessUse processes;
+    private final Map<String, Double> cpuSecondsBefore;
+    private long endNanos;
+    private double longestGapMs;
+    private Map<String, Double> cores = Map.of();
+
+    Phase(ProcessUse processes) {
+        this.processes = processes;
+        cpuSecondsBefore = processes.cpuSeconds();
+        startNanos = System.nanoTime();
+        gaps = new Gaps(startNanos);
+    }
+
+    public double seconds() {
+        return (endNanos - startNanos) / 1e9;
+    }
+
+    /** Every call that is not the crowd's. */
+    public Waits bystanders() {
+        return bystanders;
+    }
+
+    public Waits hotSales() {
+        return hotSales;
+    }
+
+    public Waits hotRefusals() {
+        return hotRefusals;
+    }
+
+    public Waits subscriberLag() {
+        return subscriberLag;
+    }
+
+    /** How long after their intended time calls were started. This is the driver's share of every wait. */
+    public Waits lateness() {
+        return lateness;
+    }
+
+    /** A buyer in the crowd who got no answer counts in both hot groups, but only once here. */
+    public long unanswered() {
+        return bystanders.unanswered() + hotSales.unanswered();
+    }
+
+    public long committed() {
+        return commitsByKind.values().stream().mapToLong(LongAdder::sum).sum();
+    }
+
+    public double committedPerSecond() {
+        return committed() / seconds();
+    }
+
+    public double eventsPerSecond() {
+        return events.sum() / seconds();
+    }
+
+    /** Appends sent, those that met a conflict included. */
+    public double attemptsPerSecond() {
+        return attempts.sum() / seconds();
+    }
+
+    /** Purchases that a rule turned down. */
+    public double refusalsPerSecond() {
+        return declined.sum() / seconds();
+    }
+
+    public Map<String, Double> mixPercent() {
+        Map<String, Double> mix = new TreeMap<>();
+        commitsByKind.forEach((kind, commits) -> mix.put(kind, 100.0 * commits.sum() / committed()));
+        return mix;
+    }
+
+    public double longestGapMs() {
+        return longestGapMs;
+    }
+
+    /** The cores that each process kept busy. */
+    public Map<String, Double> cores() {
+        return cores;
+    }
+
+    void end(long nowNanos) {
+        endNanos = nowNanos;
+        longestGapMs = gaps.longestMs(nowNanos);
+        cores = processes.coresSince(cpuSecondsBefore, seconds());
+    }
+}

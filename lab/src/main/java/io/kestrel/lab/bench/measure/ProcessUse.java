@@ -1,0 +1,84 @@
+package io.kestrel.lab.bench.measure;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The processor time and memory of named processes. A process that is restarted keeps its name and its total. */
+public final class ProcessUse {
+    public static final String DRIVER = "driver";
+
+    private final Supplier<Map<String, Long>> pids;
+    private final Map<Long, Double> secondsByPid = new HashMap<>();
+    private final Map<String, Double> secondsByName = new TreeMap<>();
+
+    /** Watches this process too, as {@link #DRIVER}. */
+    public ProcessUse(Supplier<Map<String, Long>> pids) {
+        this.pids = pids;
+    }
+
+    /** The processor seconds that each has used so far. */
+    public synchronized Map<String, Double> cpuSeconds() {
+        update(DRIVER, ProcessHandle.current().pid());
+        pids.get().forEach(this::update);
+        return new TreeMap<>(secondsByName);
+    }
+
+    public synchronized double cpuSeconds(String name) {
+        Long pid = pid(name);
+        if (pid != null) update(name, pid);
+        return secondsByName.getOrDefault(name, 0.0);
+    }
+
+    /** The cores that each has kept busy since {@code before}, an earlier result of {@link #cpuSeconds}. */
+    public Map<String, Double> coresSince(Map<String, Double> before, double seconds) {
+        Map<String, Double> cores = cpuSeconds();
+        cores.replaceAll((name, used) -> (used - before.getOrDefault(name, 0.0)) / seconds);
+        return cores;
+    }
+
+    /** NaN where it cannot be known: for a process on another machine, or off Linux. */
+    public double residentMiB(String name) {
+        return statusMiB(name, "VmRSS:");
+    }
+
+    public double peakResidentMiB(String name) {
+        return statusMiB(name, "VmHWM:");
+    }
+
+    private @Nullable Long pid(String name) {
+        return name.equals(DRIVER)
+                ? Long.valueOf(ProcessHandle.current().pid())
+                : pids.get().get(name);
+    }
+
+    private void update(String name, long pid) {
+        ProcessHandle.of(pid)
+                .flatMap(process -> process.info().totalCpuDuration())
+                .ifPresent(total -> {
+                    double seconds = total.toNanos() / 1e9;
+                    Double earlier = secondsByPid.put(pid, seconds);
+                    secondsByName.merge(name, seconds - (earlier == null ? 0 : earlier), Double::sum);
+                });
+    }
+
+    private double statusMiB(String name, String field) {
+        Long pid = pid(name);
+        if (pid == null) return Double.NaN;
+        try (Stream<String> lines = Files.lines(Path.of("/proc", pid.toString(), "status"))) {
+            return lines.filter(line -> line.startsWith(field))
+                    .mapToDouble(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1024.0)
+                    .findFirst()
+                    .orElse(Double.NaN);
+        } catch (IOException | UncheckedIOException e) {
+            return Double.NaN;
+        }
+    }
+}

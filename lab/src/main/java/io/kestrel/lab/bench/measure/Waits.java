@@ -1,0 +1,49 @@
+package io.kestrel.lab.bench.measure;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.HistogramIterationValue;
+
+/** How long one group of callers waited. A call with no answer counts as infinitely slow. Thread-safe. */
+public final class Waits {
+    private static final long LONGEST_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    private final AtomicHistogram micros = new AtomicHistogram(LONGEST_MICROS, 3);
+    private final LongAdder unanswered = new LongAdder();
+
+    public void answered(long waitNanos) {
+        answered(waitNanos, 1);
+    }
+
+    public void answered(long waitNanos, int calls) {
+        micros.recordValueWithCount(Math.clamp(waitNanos / 1000, 0, LONGEST_MICROS), calls);
+    }
+
+    public void neverAnswered(long calls) {
+        unanswered.add(calls);
+    }
+
+    public long unanswered() {
+        return unanswered.sum();
+    }
+
+    /** Answered or not. */
+    public long count() {
+        return micros.getTotalCount() + unanswered.sum();
+    }
+
+    /** Infinite if the percentile falls among the unanswered, and 0 if there were no calls. */
+    public double percentileMs(double percentile) {
+        long rank = (long) Math.ceil(count() * percentile / 100);
+        if (rank == 0) return 0;
+        for (HistogramIterationValue step : micros.copy().recordedValues()) {
+            if (step.getTotalCountToThisValue() >= rank) return step.getValueIteratedTo() / 1000.0;
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    public double p99Ms() {
+        return percentileMs(99);
+    }
+}

@@ -1,0 +1,29 @@
+package io.kestrel.lab.bench.onsale;
+
+import java.util.Locale;
+
+/** What the failover scenario does to the cluster. Each is a member of {@code longestGapMs}. */
+public enum Fault {
+    /** SIGKILL to the leader, which is then restarted. */
+    KILL(500),
+    /** SIGSTOP to the leader, then SIGCONT. */
+    PAUSE(1_000),
+    /** The leader runs on, but nothing reaches it or leaves it: not from its peers, and not from clients. */
+    PARTITION(1_000),
+    /** SIGTERM to the leader, which is then restarted. */
+    PLANNED(100),
+    /** SIGKILL to a follower, which is then restarted. */
+    FOLLOWER(100),
+    /** SIGTERM to every node in turn, each restarted and ready before the next. */
+    ROLLING(100);
+
+    final double longestGapMs;
+
+    Fault(double longestGapMs) {
+        this.longestGapMs = longestGapMs;
+    }
+
+    String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,129 @@
+package io.kestrel.lab.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The outcome of one run. If its audit failed, it shows the violations and no figures. */
+public final class Report {
+    /** JSON has no infinity, and this compares as one in every reader. */
+    private static final double JSON_INFINITY = 1e308;
+
+    private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+
+    private final String scenario;
+    private final long seed;
+    private final Map<String, Object> figures = new LinkedHashMap<>();
+    private final List<Target> targets = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+    private final List<String> violations = new ArrayList<>();
+    private boolean audited;
+
+    public Report(String scenario, long seed) {
+        this.scenario = scenario;
+        this.seed = seed;
+    }
+
+    /** {@code value} is a number, a text, or a map or list of them. {@code name} becomes a JSON field. */
+    public Report figure(String name, Object value) {
+        figures.put(name, value);
+        return this;
+    }
+
+    public Report target(Target target) {
+        targets.add(target);
+        return this;
+    }
+
+    public Report note(String note) {
+        notes.add(note);
+        return this;
+    }
+
+    /** Adds the result of an audit. A run may have several, and has no figures without one. */
+    public Report audited(List<String> found) {
+        audited = true;
+        violations.addAll(found);
+        return this;
+    }
+
+    public boolean auditPassed() {
+        return audited && violations.isEmpty();
+    }
+
+    public String scenario() {
+        return scenario;
+    }
+
+    public long seed() {
+        return seed;
+    }
+
+    public Map<String, Object> figures() {
+        return auditPassed() ? Collections.unmodifiableMap(figures) : Map.of();
+    }
+
+    public List<Target> targets() {
+        return auditPassed() ? List.copyOf(targets) : List.of();
+    }
+
+    public List<String> notes() {
+        return List.copyOf(notes);
+    }
+
+    public List<String> violations() {
+        return audited ? List.copyOf(violations) : List.of("the run was not audited");
+    }
+
+    public String toText() {
+        var text = new StringBuilder(
+                "%n%s, seed %s: audit %s%n".formatted(scenario, seed, auditPassed() ? "ok" : "FAILED"));
+        for (String violation : violations()) text.append("  %s%n".formatted(violation));
+        figures().forEach((name, value) -> text.append("  %-26s %s%n".formatted(name, Numbers.describe(value))));
+        if (!targets().isEmpty()) text.append("%nTargets%n".formatted());
+        for (Target target : targets()) {
+            text.append("  %-12s %s: %s, wanted %s%n"
+                    .formatted(target.verdict(), target.name(), Numbers.format(target.measured()), target.wanted()));
+        }
+        for (String note : notes) text.append("%nNote: %s".formatted(note));
+        return text.toString().stripTrailing();
+    }
+
+    public JsonNode toJson() {
+        ObjectNode json = JSON.objectNode().put("scenario", scenario).put("seed", seed);
+        if (!auditPassed()) return json.put("audit", "failed").set("violations", json(violations()));
+        json.put("audit", "ok");
+        figures.forEach((name, value) -> json.set(name, json(value)));
+        json.set(
+                "missed",
+                json(targets.stream().filter(t -> !t.met()).map(Target::name).toList()));
+        json.set("notes", json(notes));
+        return json;
+    }
+
+    private static JsonNode json(Object value) {
+        return switch (value) {
+            case Double number when number.isNaN() -> JSON.nullNode();
+            case Double number when number.isInfinite() -> JSON.numberNode(JSON_INFINITY);
+            case Double number -> JSON.numberNode(Math.round(number * 1000) / 1000.0);
+            case Number number -> JSON.numberNode(number.longValue());
+            case Map<?, ?> map -> {
+                ObjectNode object = JSON.objectNode();
+                map.forEach((name, member) -> object.set(name.toString(), json(member)));
+                yield object;
+            }
+            case List<?> list -> {
+                ArrayNode array = JSON.arrayNode();
+                list.forEach(member -> array.add(json(member)));
+                yield array;
+            }
+            default -> JSON.textNode(value.toString());
+        };
+    }
+}

@@ -1,0 +1,123 @@
+package io.kestrel.lab.bench.spread;
+
+import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Figures;
+import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.Scenario;
+import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.measure.ProcessUse;
+import io.kestrel.lab.bench.measure.Timeline;
+import io.kestrel.lab.bench.report.Report;
+import io.kestrel.lab.bench.report.Target;
+import io.kestrel.lab.cluster.Folders;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** {@code bench spread}: the highest rate of simple purchases that keeps their p99 under 50 ms for 30 s. */
+public final class SpreadScenario implements Scenario {
+    private static final Duration LENGTH = Duration.ofSeconds(30);
+    private static final Duration WARM_UP = Duration.ofSeconds(10);
+    private static final double FIRST_RATE = 50_000;
+    private static final double FIRST_PEER_RATE = 3_000;
+    private static final double LOWEST_RATE = 20;
+    private static final int MOST_IN_FLIGHT_AT_PEER = 50_000;
+    private static final double LEAD_OVER_REPLICATED = 20;
+
+    private final List<Peer> peers;
+
+    public SpreadScenario(List<Peer> peers) {
+        this.peers = List.copyOf(peers);
+    }
+
+    @Override
+    public String name() {
+        return "spread";
+    }
+
+    @Override
+    public void run(Run run) {
+        double rate = measureKestrel(run);
+        Map<String, Double> rates = new LinkedHashMap<>();
+        for (Peer peer : peers) {
+            Optional<String> missing = peer.missing();
+            missing.ifPresent(
+                    how -> run.report().note(peer.name() + " is not installed, so it was not measured. " + how));
+            rates.put(peer.name(), missing.isPresent() ? Double.NaN : measurePeer(run, peer));
+        }
+        run.report().figure("peers", rates);
+        if (peers.isEmpty()) return;
+        run.report()
+                .target(Target.atLeast(
+                        "times the best replicated peer", rate / best(rates, true), LEAD_OVER_REPLICATED))
+                .target(Target.atLeast("times the best unreplicated peer", rate / best(rates, false), 1));
+    }
+
+    private static double measureKestrel(Run run) {
+        BenchOptions options = run.options();
+        Report report = run.report();
+        try (TestBed bed = TestBed.open(run, "Kestrel");
+                var shop = new KestrelShop(bed)) {
+            Phase best = search(run, shop, FIRST_RATE * options.scale());
+            report.audited(shop.audit());
+            if (best == null) {
+                report.figure("unanswered", 0)
+                        .figure("committedPerSecond", 0)
+                        .note("No rate kept the p99 under 50 ms.");
+                return 0;
+            }
+            Figures.addLoad(report, best);
+            Figures.addWaits(report, best.bystanders());
+            report.target(Target.atMost("p99 (ms)", best.bystanders().p99Ms(), Trials.P99_LIMIT_MS));
+            return best.committedPerSecond();
+        }
+    }
+
+    /** NaN if it could not be measured. A peer's failure is reported, but is not Kestrel's. */
+    private static double measurePeer(Run run, Peer peer) {
+        run.say("Starting " + peer.name());
+        Path folder = run.newFolder(peer.name());
+        try (Timeline timeline = run.newTimeline(peer.name());
+                Shop shop = peer.open(folder, new Meter(timeline, new ProcessUse(Map::of), MOST_IN_FLIGHT_AT_PEER))) {
+            Phase best = search(
+                    run, shop, FIRST_PEER_RATE * Math.min(1, 4 * run.options().scale()));
+            List<String> violations = shop.audit();
+            if (violations.isEmpty()) return best == null ? 0 : best.committedPerSecond();
+            run.report().note(peer.name() + " has no figure, because it failed its audit: " + violations);
+        } catch (RuntimeException e) {
+            run.report().note(peer.name() + " could not be measured: " + e);
+        } finally {
+            Folders.delete(folder);
+        }
+        return Double.NaN;
+    }
+
+    /** With a rate given there is no search, only one long trial, whose figures count even if it fails. */
+    private static @Nullable Phase search(Run run, Shop shop, double firstRate) {
+        BenchOptions options = run.options();
+        var trials = new Trials(run, shop, options.length().orElse(LENGTH));
+        trials.warmUp(options.rate().orElse(firstRate), options.warmUp().orElse(WARM_UP));
+        if (options.rate().isPresent()) {
+            trials.passes(options.rate().getAsDouble(), true);
+            return trials.latest();
+        }
+        return RateSearch.highestRate(trials, Math.max(firstRate, LOWEST_RATE), LOWEST_RATE) > 0
+                ? trials.latest()
+                : null;
+    }
+
+    private double best(Map<String, Double> rates, boolean replicated) {
+        return peers.stream()
+                .filter(peer -> peer.replicated() == replicated)
+                .mapToDouble(peer -> rates.getOrDefault(peer.name(), Double.NaN))
+                .filter(rate -> rate > 0)
+                .max()
+                .orElse(Double.NaN);
+    }
+}
