@@ -101,6 +101,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     @Override
     public void onReady() {
+        outbox.releaseWritten();
         scheduleTurn();
     }
 

@@ -1,0 +1,143 @@
+package io.kestrel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HttpReadTest extends DoorTest {
+    private static final String SEAT = "{'items':[{'tags':['seat:é']}]}";
+    private static final Event SOLD = Event.of("SeatSold", "seat:é");
+
+    @Test
+    void anEventComesBackAsItWentIn() {
+        String text =
+                "'type':'A','tags':['b','a','🎫'],'data':'line\\n\\u0000\\\\ 🎫','id':'00000000-0000-0001-0000-000000000002','metadata':{'k':''}";
+        String binary = "'type':'B','tags':[],'dataBase64':'/wA='";
+        post("/v1/append", "{'events':[{" + text + "},{" + binary + "}]}");
+        String time = ",'timestamp':'2027-01-15T08:00:00.000Z'}";
+        assertThat(post("/v1/read", "{}").json())
+                .isEqualTo(json("{'events':[{'position':1," + text + time + ",{'position':2," + binary + time
+                        + "],'head':2,'truncated':false}"));
+    }
+
+    @Test
+    void anyLimitIsHonouredAcrossPages() {
+        store.add(10, SOLD);
+        assertRead("{'after':2,'limit':7}", true, 3, 4, 5, 6, 7, 8, 9);
+        assertRead("{'after':4,'limit':6}", false, 5, 6, 7, 8, 9, 10);
+        assertRead("{'backwards':true,'after':1,'before':7}", false, 6, 5, 4, 3, 2);
+        assertRead("{'limit':1,'backwards':true,'query':" + SEAT + "}", true, 10);
+        assertRead("{'query':{'items':[{'types':['Other']}]}}", false);
+    }
+
+    @Test
+    void severalQueriesShareOneHead() {
+        store.add(4, SOLD);
+        store.add(1, Event.of("Other"));
+        assertThat(post("/v1/count", "{'query':" + SEAT + ",'after':1}").json())
+                .isEqualTo(json("{'count':3,'head':5}"));
+        assertThat(post("/v1/read", "{'queries':[{'query':" + SEAT + ",'count':true},{'after':5}]}")
+                        .json())
+                .isEqualTo(json("{'results':[{'count':4},{'events':[],'truncated':false}],'head':5}"));
+        assertThat(post("/v1/read", "{'queries':[],'limit':1}").status()).isEqualTo(400);
+    }
+
+    @Test
+    void aReadIsFreshUnlessItSaysOtherwiseAndNeverFallsShortOfItsPosition() {
+        store.add(2, SOLD);
+        for (String body :
+                List.of("{}", "{'consistency':'any'}", "{'atLeast':2}", "{'consistency':'fresh','atLeast':2}"))
+            post("/v1/read", body);
+        assertThat(store.consistencies)
+                .containsExactly(
+                        Consistency.FRESH, Consistency.ANY, Consistency.atLeast(Position.of(2)), Consistency.FRESH);
+        assertThat(post("/v1/read", "{'consistency':'fresh','atLeast':3}").status())
+                .isEqualTo(503);
+        assertThat(post("/v1/read", "{'consistency':'strong'}").status()).isEqualTo(400);
+    }
+
+    @Test
+    void aLongReadWaitsForItsReader() throws IOException {
+        store.add(90, MEGABYTE);
+        try (Socket socket = rawHttp("POST /v1/read HTTP/1.1\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}")) {
+            assertThat(restingValue(store.pagesRead)).isLessThan(10);
+            assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isGreaterThan(90L * Limits.DATA_BYTES);
+        }
+    }
+
+    @Test
+    void aReadThatFailsHalfWayNeverLooksWhole() {
+        store.add(4, SOLD);
+        store.failAfterPages = 1;
+        assertThat(post("/v1/read", "{}").status()).isEqualTo(503);
+
+        store.add(9, MEGABYTE);
+        store.failAfterPages = store.pagesRead.get() + 2;
+        assertThatThrownBy(() -> post("/v1/read", "{}")).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aSubscriberResumesAfterItsLastEventAndSeesProgressOnlyAsComments() {
+        store.add(4, SOLD);
+        String query = URLEncoder.encode(SEAT.replace('\'', '"'), StandardCharsets.UTF_8);
+        Iterator<String> lines =
+                subscribe(request("/v1/subscribe?after=0&query=" + query).header("Last-Event-ID", "3"));
+        store.add(1, SOLD);
+        store.add(2, Event.of("Other"));
+
+        List<String> seen = linesUntil(lines, ": progress 7");
+        assertThat(seen).filteredOn(line -> line.startsWith("id:")).containsExactly("id: 4", "id: 5");
+        assertThat(seen)
+                .filteredOn(line -> line.startsWith("data: "))
+                .extracting(line -> parse(line.substring(6)).get("position").asInt())
+                .containsExactly(4, 5);
+    }
+
+    @Test
+    void progressCanBeHadAsEventsThatMoveTheResumePoint() {
+        store.add(2, SOLD);
+        assertThat(linesUntil(subscribe(request("/v1/subscribe?after=2&progress=events")), ""))
+                .containsExactly("event: progress", "id: 2", "data: {\"through\":2}");
+    }
+
+    private Iterator<String> subscribe(HttpRequest.Builder request) {
+        HttpResponse<Stream<String>> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())
+                .join();
+        assertThat(response.headers().firstValue("Content-Type").orElseThrow()).startsWith("text/event-stream");
+        return response.body().iterator();
+    }
+
+    private static List<String> linesUntil(Iterator<String> lines, String end) {
+        List<String> seen = new ArrayList<>();
+        for (String line = lines.next(); !line.equals(end); line = lines.next()) seen.add(line);
+        return seen;
+    }
+
+    private void assertRead(String body, boolean truncated, int... positions) {
+        JsonNode answer = post("/v1/read", body).json();
+        assertThat(answer.findValues("position").stream()
+                        .mapToInt(JsonNode::asInt)
+                        .toArray())
+                .as(body)
+                .containsExactly(positions);
+        assertThat(answer.get("truncated").asBoolean()).as(body).isEqualTo(truncated);
+    }
+}

@@ -1,0 +1,282 @@
+package io.kestrel.gateway;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.Administration;
+import io.kestrel.node.Caller;
+import io.kestrel.node.EventStore;
+import io.kestrel.node.Snapshot;
+import io.kestrel.node.Subscription;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A list of events behind a lock, with tiny pages and a few levers for the tests of the doors. */
+final class MemoryStore implements EventStore, Administration {
+    static final int PAGE_EVENTS = 3;
+    static final Member SELF = new Member("n1", "peer:1", "grpc:1", "http:1", true);
+
+    final UUID history = UUID.randomUUID();
+    final AtomicInteger openSubscriptions = new AtomicInteger();
+    final AtomicInteger pagesRead = new AtomicInteger();
+    final AtomicInteger reads = new AtomicInteger();
+    final List<String> adminSteps = new CopyOnWriteArrayList<>();
+    final List<Consistency> consistencies = new CopyOnWriteArrayList<>();
+    /** Appends whose first event has the type "Held" wait for this. */
+    final CompletableFuture<Void> release = new CompletableFuture<>();
+
+    volatile boolean ready = true;
+    volatile Member leader = SELF;
+    volatile @Nullable AppendResult forcedAnswer;
+    volatile int failAfterPages = Integer.MAX_VALUE;
+    volatile Caller lastCaller = new Caller(0, 0);
+
+    private final List<StoredEvent> log = new ArrayList<>();
+    private final Map<String, Committed> keys = new HashMap<>();
+
+    synchronized List<StoredEvent> events() {
+        return List.copyOf(log);
+    }
+
+    synchronized void add(int count, Event event) {
+        for (int i = 0; i < count; i++)
+            log.add(new StoredEvent(Position.of(log.size() + 1L), 1_800_000_000_000L, event));
+        notifyAll();
+    }
+
+    @Override
+    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+        lastCaller = caller;
+        AppendResult forced = ready ? forcedAnswer : notReady().asRefusal();
+        if (forced != null) return CompletableFuture.completedFuture(group.answerAll(forced));
+        return switch (group.members().getFirst().events().getFirst().type()) {
+            case "Held" -> release.thenApply(_ -> commit(group));
+            case "Crash" -> throw new IllegalStateException("a planted bug");
+            default -> CompletableFuture.supplyAsync(() -> commit(group));
+        };
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(Read read, Caller caller) {
+        reads.incrementAndGet();
+        return snapshot(read.consistency(), caller)
+                .thenApply(snapshot -> new ReadResult(
+                        snapshot.head(),
+                        read.selections().stream().map(snapshot::select).toList()));
+    }
+
+    @Override
+    public synchronized CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
+        if (consistencies.size() < 100) consistencies.add(consistency);
+        Position head = head();
+        if (!ready || (consistency instanceof Consistency.AtLeast(Position wanted) && wanted.isAfter(head))) {
+            return CompletableFuture.failedFuture(notReady());
+        }
+        return CompletableFuture.completedFuture(new Snapshot() {
+            @Override
+            public Position head() {
+                return head;
+            }
+
+            @Override
+            public Matches select(Selection selection) {
+                if (pagesRead.incrementAndGet() > failAfterPages) throw notReady();
+                return page(selection, head);
+            }
+        });
+    }
+
+    @Override
+    public synchronized CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
+        Committed committed = keys.get(key);
+        return snapshot(consistency, caller).thenApply(snapshot -> new KeyLookup(snapshot.head(), committed));
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
+        return snapshot(Consistency.atLeast(after), caller).thenApply(_ -> new Cursor(query, after));
+    }
+
+    @Override
+    public NodeStatus status() {
+        NodeStatus.Role role = leader.equals(SELF) ? NodeStatus.Role.LEADER : NodeStatus.Role.FOLLOWER;
+        Map<String, Object> details = Map.of("lag", 7L, "disks", List.of(Map.of("full", false, "used", 0.5)));
+        return new NodeStatus(
+                SELF.id(),
+                role,
+                ready,
+                leader.id(),
+                head(),
+                3,
+                history,
+                ready ? null : "a barrier",
+                List.of(SELF),
+                details);
+    }
+
+    @Override
+    public UUID history() {
+        return history;
+    }
+
+    @Override
+    public Member leader() {
+        return leader;
+    }
+
+    @Override
+    public CompletableFuture<UUID> found() {
+        return step("found").thenApply(_ -> history);
+    }
+
+    @Override
+    public CompletableFuture<Void> addVoter(String id, String peerAddress) {
+        return step("add " + id + " " + peerAddress);
+    }
+
+    @Override
+    public CompletableFuture<Void> removeVoter(String id) {
+        return CompletableFuture.failedFuture(new IllegalStateException(id + " is the last voter"));
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(@Nullable String id) {
+        return step("transfer " + id);
+    }
+
+    @Override
+    public CompletableFuture<Void> vouch() {
+        return step("vouch");
+    }
+
+    private CompletableFuture<Void> step(String name) {
+        adminSteps.add(name);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private synchronized Position head() {
+        return Position.of(log.size());
+    }
+
+    private synchronized List<AppendResult> commit(Group group) {
+        List<AppendResult> answers = new ArrayList<>();
+        AppendResult.Conflict blocked = null;
+        for (Append append : group.members()) {
+            List<Clause> clauses =
+                    new ArrayList<>(answers.isEmpty() ? group.shared().clauses() : List.of());
+            clauses.addAll(append.condition().clauses());
+            AppendResult answer = keys.containsKey(append.key())
+                    ? repeat(append)
+                    : blocked != null ? blocked : commit(append, clauses);
+            if (blocked == null && !(answer instanceof Committed done && !done.duplicate())) {
+                blocked = new AppendResult.Conflict(new AppendResult.FailedMember(answers.size()));
+            }
+            answers.add(answer);
+        }
+        return answers;
+    }
+
+    private AppendResult repeat(Append append) {
+        Committed earlier = Objects.requireNonNull(keys.get(append.key()));
+        List<StoredEvent> stored = log.subList(
+                (int) earlier.first().value() - 1, (int) earlier.last().value());
+        return stored.stream().map(StoredEvent::event).toList().equals(append.events())
+                ? new Committed(earlier.first(), earlier.last(), true)
+                : new AppendResult.Invalid(AppendResult.Invalid.Kind.KEY_REUSED, "key", "was used for other events");
+    }
+
+    private AppendResult commit(Append append, List<Clause> clauses) {
+        for (int i = 0; i < clauses.size(); i++) {
+            Clause clause = clauses.get(i);
+            if (clause.after().isAfter(head())) {
+                return new AppendResult.Invalid(AppendResult.Invalid.Kind.BEYOND_HEAD, "after", "is beyond the head");
+            }
+            List<StoredEvent> found = matching(Selection.events(clause.query()).after(clause.after()), head());
+            if (found.size() <= clause.tolerate()) continue;
+            return new AppendResult.Conflict(
+                    new AppendResult.BrokenClause(
+                            i, found.get((int) clause.tolerate()).position()),
+                    append.wantsMissed() ? new AppendResult.Missed(found, head(), false) : null);
+        }
+        Position first = Position.of(log.size() + 1L);
+        append.events().forEach(event -> add(1, event));
+        Committed committed = new Committed(first, head(), false);
+        keys.put(append.key(), committed);
+        return committed;
+    }
+
+    private Matches page(Selection selection, Position head) {
+        List<StoredEvent> found = matching(selection, head);
+        if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(found.size());
+        if (selection.mode() == Selection.Mode.BACKWARDS) found = found.reversed();
+        int taken = (int) Math.min(selection.limit(), Math.min(PAGE_EVENTS, found.size()));
+        return Matches.of(found.subList(0, taken), taken < found.size());
+    }
+
+    private synchronized List<StoredEvent> matching(Selection selection, Position head) {
+        return log.subList(0, (int) head.value()).stream()
+                .filter(stored -> stored.position().isAfter(selection.after())
+                        && selection.before().isAfter(stored.position()))
+                .filter(stored -> selection.query().matches(stored.event()))
+                .toList();
+    }
+
+    private static UnavailableException notReady() {
+        return new UnavailableException("not ready", Duration.ofMillis(1500));
+    }
+
+    private final class Cursor implements Subscription {
+        private final Query query;
+        private final AtomicBoolean closed = new AtomicBoolean();
+        private Position through;
+
+        Cursor(Query query, Position after) {
+            this.query = query;
+            this.through = after;
+            openSubscriptions.incrementAndGet();
+        }
+
+        @Override
+        public Delivery next() {
+            if (head().equals(through)) LockSupport.parkNanos(10_000_000);
+            if (closed.get()) throw notReady();
+            pagesRead.incrementAndGet();
+            Position head = head();
+            Matches page = page(Selection.events(query).after(through), head);
+            through = page.truncated() ? page.events().getLast().position() : head;
+            return new Delivery(page.events(), through);
+        }
+
+        @Override
+        public void close() {
+            if (!closed.getAndSet(true)) openSubscriptions.decrementAndGet();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+# The front door
+
+## The problem
+
+400 application servers send about 180,000 requests a second between them. That is only 450 a second on each
+connection, so nearly every request pays for its own read and its own write. In the spike (`paths/spikes/grpc`) a server
+that did nothing else spent 3.7 cores at 120,000/s, two thirds of it in the kernel.
+
+## The options
+
+From the spike: 400 connections, 413-byte requests, single short runs on a shared machine, so p99 is good to a factor
+of two.
+
+| Server on 4 cores | p99 at 120k/s | Rate when overloaded |
+|---|---|---|
+| gRPC, unary | 57 ms | 146k |
+| gRPC, a stream with one request a message | 10 ms | 520k to 890k |
+| gRPC, a stream with several requests a message | 13 ms | 1.3M |
+| Plain Netty with our own framing | 4.7 ms | 0.9M to 1.1M |
+| Armeria, a stream (gRPC, JSON and files on one port) | 11 ms | 300k to 380k |
+
+We chose the batched gRPC stream. Batching does little at the target rate (1.0 to 1.3 requests a message) but grows by
+itself under load, which is when it is needed; on 8 cores it held 2.5M/s. Plain Netty had the better tail on 4 cores but
+no better ceiling, and would cost every other language its generated client. HTTP is Netty's codec on the same event
+loops, with hand-written routes: Armeria's transcoding cannot give the contract's status codes, and its ceiling was a
+quarter of grpc-java's.
+
+## Choices since, by argument and not by measurement
+
+- **One asynchronous path.** `Exchange` runs on the event loop, and the node's threads only queue a finished ticket.
+  Everything else runs as plain blocking code on a virtual thread (`door/Call`). That costs two more hand-offs a call,
+  and spares us a callback version of paging and backpressure for each door.
+- **Requests are parsed one by one** (`grpc/Envelope`). Protobuf rejects a whole message for one string of bad UTF-8,
+  which would have made innocent neighbours Unknown.
+- **Unknown fields are Invalid,** against protobuf's habit. A newer client's extra guard on a condition must not be
+  dropped in silence.
+- **Large requests are counted before they are built** (`grpc/Decoder`). Two bytes encode an empty event, so a legal
+  message size could otherwise become millions of objects.
+- **A connection may hold no more memory than it leaves free** (`door/Budget`). A fixed cap on each connection would
+  be either too small for 50,000 held conflicts on one stream or, times 400, too large for the node. Over its share a
+  client is refused and not stalled, since a stalled stream would also stall the pings by which it judges the node.
+- **Progress in server-sent events is a comment.** A named event is the tidier form, but a script that reads `data:`
+  lines would take it for an event of the log.
+
+## What went wrong
+
+- A stream's written replies were un-charged only at the end of a turn in which it could still write. A client that
+  read large answers slowly never had such a turn, and was refused for memory that had long been freed. The test of a
+  stalled reader caught it; the charge is now dropped as soon as the transport has written.
+
+## Known gaps
+
+- gRPC buffers an incoming message, of up to 32 MiB, before we see it. Those bytes are outside the budget, so many
+  streams that each send most of a huge message can exhaust a node.
+- Fairness is by connection. A client with many connections gets many shares.
