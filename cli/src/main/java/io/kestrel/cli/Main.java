@@ -10,6 +10,7 @@ import io.kestrel.cli.remote.MemberCommand;
 import io.kestrel.cli.remote.ReadCommand;
 import io.kestrel.cli.remote.StatusCommand;
 import io.kestrel.cli.remote.TailCommand;
+import io.kestrel.cli.torture.TortureCommand;
 import io.kestrel.node.NodeConfig;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -53,7 +54,8 @@ public final class Main {
             TailCommand.class,
             StatusCommand.class,
             MemberCommand.class,
-            BenchCommand.class);
+            BenchCommand.class,
+            TortureCommand.class);
 
     @Option(
             names = {"-h", "--help"},

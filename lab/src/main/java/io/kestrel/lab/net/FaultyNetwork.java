@@ -52,6 +52,10 @@ public final class FaultyNetwork implements AutoCloseable {
         return trouble;
     }
 
+    public boolean isCut(int from, int to) {
+        return troubles.stream().anyMatch(trouble -> trouble.link.cut() && trouble.affects.test(from, to));
+    }
+
     @Override
     public void close() throws IOException {
         troubles.clear();

@@ -1,0 +1,126 @@
+package io.kestrel.cli.torture;
+
+import io.kestrel.cli.Address;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.lab.check.Verdict;
+import io.kestrel.lab.torture.Fault;
+import io.kestrel.lab.torture.Torture;
+import io.kestrel.lab.torture.TortureOptions;
+import io.kestrel.lab.torture.load.Target;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "torture",
+        description = {
+            "Break a cluster under load, and check every promise.",
+            "It exits with 1 on a violation, and keeps the evidence."
+        },
+        footer = """
+
+        Examples:
+          kestrel torture --minutes 30 --nodes 5
+          kestrel torture --faults kill,power_loss_everywhere --rate 50000
+          kestrel torture --connect a:50051,b:50051,c:50051
+          kestrel torture --recheck reports/torture/seed-42""")
+@SuppressWarnings("NullAway.Init")
+public final class TortureCommand implements Callable<Integer> {
+    @Option(names = "--minutes", paramLabel = "N", description = "How long the faults go on. Default: 4.")
+    double minutes = 4;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "S",
+            description = "Fixes the choice of faults and calls. Default: a new one.")
+    long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+    @Option(names = "--nodes", paramLabel = "3|5", description = "The number of voters. Default: 3.")
+    int nodes = 3;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Appends to start each second. Default: 1000.")
+    int rate = 1_000;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "FAULT",
+            description = "Only these, of: ${COMPLETION-CANDIDATES}.")
+    Set<Fault> faults = EnumSet.allOf(Fault.class);
+
+    @Option(
+            names = "--connect",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Start and break nothing, but drive and check these nodes (gRPC ports). It writes to them, and nobody else may meanwhile.")
+    List<Address> connect = List.of();
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Where nodes run and evidence stays. Default: reports/torture.")
+    Path dir = Path.of("reports", "torture");
+
+    @Option(names = "--keep", description = "Keep the evidence even if the run passes.")
+    boolean keep;
+
+    @Option(names = "--recheck", paramLabel = "DIR", description = "Run nothing, but judge a kept round again.")
+    @Nullable
+    Path recheck;
+
+    @Spec
+    CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException {
+        Verdict verdict = recheck != null ? recheck(recheck) : run();
+        PrintWriter out = command.commandLine().getOut();
+        out.println();
+        out.println(verdict.report());
+        out.println(verdict.passed() ? "No promise was broken." : "BROKEN: " + verdict.broken());
+        return verdict.passed() ? ExitCode.OK : ExitCode.FAILED;
+    }
+
+    private Verdict run() throws IOException {
+        if (nodes != 3 && nodes != 5) throw CommandFailure.invalid("--nodes must be 3 or 5.");
+        if (minutes < 0.01 || rate < 20)
+            throw CommandFailure.invalid("--minutes must be at least 0.01, and --rate at least 20.");
+        if (faults.equals(Set.of(Fault.WIPED_MAJORITY)))
+            throw CommandFailure.invalid("wiped_majority only ends a round. Add another fault.");
+        var options = new TortureOptions(
+                dir,
+                Duration.ofMillis((long) (minutes * 60_000)),
+                seed,
+                nodes,
+                rate,
+                faults,
+                TorturedNode.class.getName(),
+                List.of(),
+                keep);
+        Consumer<String> progress = command.commandLine().getErr()::println;
+        if (connect.isEmpty()) return Torture.run(options, progress);
+        return Torture.runAgainst(
+                Target.discover(connect.stream().map(Address::toString).toList()), options, progress);
+    }
+
+    private static Verdict recheck(Path round) throws IOException {
+        if (!Files.isDirectory(round.resolve("history")))
+            throw CommandFailure.invalid(round + " holds no history. Name a folder such as reports/torture/seed-42.");
+        return Torture.recheck(round);
+    }
+}

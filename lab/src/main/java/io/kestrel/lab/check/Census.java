@@ -1,0 +1,64 @@
+package io.kestrel.lab.check;
+
+import java.util.List;
+
+/** Counts what a history holds, and fails a run that was too tame to prove anything. */
+record Census(Verdict verdict) {
+    private static final String HIT = "faults that hit: ";
+    private static final String MISSED = "faults that missed: ";
+    private static final List<String> MUST_OCCUR = List.of(
+            "answers: Committed",
+            "answers: Conflict",
+            "answers: duplicate",
+            "reads: ",
+            "subscriptions: events delivered");
+
+    void count(Fact fact) {
+        switch (fact) {
+            case Fact.Request request -> count(request);
+            case Fact.Reading reading -> verdict.tally("reads: " + name(reading.reach()), 1);
+            case Fact.LookUp _ -> verdict.tally("key look-ups", 1);
+            case Fact.Unanswered _ -> verdict.tally("reads and look-ups that failed", 1);
+            case Fact.Delivered delivered ->
+                verdict.tally(
+                        "subscriptions: events delivered", delivered.events().positions().length);
+            case Fact.Injected fault -> verdict.tally((fault.hit() ? HIT : MISSED) + fault.kind(), 1);
+            default -> {}
+        }
+    }
+
+    void requireTeeth(boolean faultsKnown) {
+        for (String what : MUST_OCCUR) {
+            verdict.require(Promise.THE_RUN_HAD_TEETH, verdict.tallied(what) > 0, () -> "the run saw no " + what);
+        }
+        if (!faultsKnown) return;
+        // A fault may miss because another overlaps it: a dead node's disk cannot fill.
+        long hit = verdict.tallied(HIT);
+        long missed = verdict.tallied(MISSED);
+        verdict.require(
+                Promise.THE_RUN_HAD_TEETH, hit > 2 * missed, () -> hit + " faults hit and " + missed + " missed");
+    }
+
+    private void count(Fact.Request request) {
+        verdict.tally(request.members().size() > 1 ? "appends: groups" : "appends: alone", 1);
+        for (Fact.Attempt attempt : request.attempts()) {
+            verdict.tally("attempts: " + attempt.call().route(), 1);
+            attempt.answers().forEach(answer -> verdict.tally("answers: " + name(answer), 1));
+        }
+    }
+
+    private static String name(Answer answer) {
+        return switch (answer) {
+            case Answer.Committed committed -> committed.duplicate() ? "duplicate" : "Committed";
+            case Answer.BrokenGuard _ -> "Conflict on a clause";
+            case Answer.FailedMember _ -> "Conflict on a member";
+            case Answer.Refused _ -> "Refused";
+            case Answer.Unknown _ -> "Unknown";
+            case Answer.Invalid invalid -> "Invalid " + invalid.reason();
+        };
+    }
+
+    private static String name(Fact.Reach reach) {
+        return reach.fresh() ? "fresh" : reach.atLeast() > 0 ? "atLeast" : "any";
+    }
+}

@@ -1,0 +1,69 @@
+package io.kestrel.lab.check;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a saved history against every {@link Promise}. */
+public final class Checker {
+    private final Verdict verdict = new Verdict();
+    private final Census census = new Census(verdict);
+    private final History history;
+    private Fact.@Nullable Began began;
+    private volatile boolean logWasRead;
+
+    private Checker(Path folder) {
+        history = new History(folder);
+    }
+
+    public static Verdict judge(Path historyFolder) throws IOException {
+        return new Checker(historyFolder).judge();
+    }
+
+    private Verdict judge() throws IOException {
+        history.forEachFact(this::takeWithoutLog);
+        Fact.Began run = Objects.requireNonNull(began, "the history does not say how the run began");
+        // Against a missing log every answer would look wrong, and bury the real finding.
+        verdict.require(
+                Promise.HEALS_BY_ITSELF,
+                logWasRead,
+                () -> "no node served its log at the end, so no answer was judged");
+        if (!logWasRead) return verdict;
+        census.requireTeeth(run.faultsKnown());
+
+        var log = new FinalLog(history, verdict);
+        log.identifyEvents(run.earlierEvents(), verdict);
+        verdict.tally("events in the log", log.end());
+        var survey = new Survey(history, log, run, verdict);
+        var reads = new ReadCheck(log, survey, verdict);
+        history.forEachFact(fact -> {
+            switch (fact) {
+                case Fact.Request request -> new RequestCheck(request, log, survey, run.faultsKnown(), verdict).run();
+                case Fact.Reading reading -> reads.judge(reading);
+                case Fact.LookUp lookUp -> reads.judge(lookUp);
+                case Fact.Delivered delivered -> reads.judge(delivered);
+                case Fact.Ready ready -> reads.judge(ready);
+                case Fact.Copy copy ->
+                    verdict.require(
+                            Promise.LOGS_ARE_IDENTICAL,
+                            log.isCopiedBy(copy),
+                            () -> copy + " differs from the log of " + log.end() + " events");
+                default -> {}
+            }
+        });
+        return verdict;
+    }
+
+    private void takeWithoutLog(Fact fact) {
+        census.count(fact);
+        switch (fact) {
+            case Fact.Began run -> began = run;
+            case Fact.Copy _ -> logWasRead = true;
+            case Fact.Observed seen ->
+                verdict.require(
+                        seen.promise(), seen.held(), () -> "at %.1f s: %s".formatted(seen.at() / 1e6, seen.detail()));
+            default -> {}
+        }
+    }
+}

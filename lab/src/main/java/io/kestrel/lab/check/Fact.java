@@ -1,0 +1,96 @@
+package io.kestrel.lab.check;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a history. Each stands alone, so their order does not matter, except among {@link Logged} events. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "fact")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Fact.Began.class),
+    @JsonSubTypes.Type(Fact.Logged.class),
+    @JsonSubTypes.Type(Fact.Request.class),
+    @JsonSubTypes.Type(Fact.Reading.class),
+    @JsonSubTypes.Type(Fact.LookUp.class),
+    @JsonSubTypes.Type(Fact.Delivered.class),
+    @JsonSubTypes.Type(Fact.Unanswered.class),
+    @JsonSubTypes.Type(Fact.Ready.class),
+    @JsonSubTypes.Type(Fact.Copy.class),
+    @JsonSubTypes.Type(Fact.Started.class),
+    @JsonSubTypes.Type(Fact.Stopped.class),
+    @JsonSubTypes.Type(Fact.NoMajority.class),
+    @JsonSubTypes.Type(Fact.Injected.class),
+    @JsonSubTypes.Type(Fact.Observed.class)
+})
+public sealed interface Fact {
+    /**
+     * @param earlierEvents how many events others had written before the run
+     * @param faultsKnown false if faults came from outside, so that nobody knows when a node was running
+     */
+    record Began(long seed, long earlierEvents, boolean faultsKnown) implements Fact {}
+
+    /** An event of the log as it was read at the end. The digest covers all that its sender gave it. */
+    record Logged(long position, long timestamp, String type, List<String> tags, long digest) implements Fact {}
+
+    /** A group, or a lone append as a group of one, with every attempt to send it. Its events are unlike any others. */
+    record Request(List<Guard> shared, List<Member> members, List<Attempt> attempts) implements Fact {}
+
+    /**
+     * @param events their digests
+     * @param committedEarlier another request has committed this very append, so here it can only be a duplicate
+     */
+    record Member(String key, long[] events, List<Guard> guards, boolean committedEarlier) {}
+
+    /** @param answers one for each member */
+    record Attempt(Call call, long timeoutMillis, List<Answer> answers) {}
+
+    /** How far a read was asked to reach. */
+    record Reach(boolean fresh, long atLeast) {}
+
+    record Reading(Call call, Reach reach, long head, List<Selected> selections) implements Fact {}
+
+    /** A question about the events strictly between two positions, and its answer. */
+    record Selected(
+            Filter filter,
+            long after,
+            long before,
+            Mode mode,
+            long limit,
+            Seen events,
+            long count,
+            boolean truncated) {}
+
+    enum Mode {
+        FORWARDS,
+        BACKWARDS,
+        COUNT
+    }
+
+    /** Both positions are 0 if the key was not found. */
+    record LookUp(Call call, Reach reach, String key, long head, long first, long last) implements Fact {}
+
+    /** A subscription that had come as far as {@code after} moved on to {@code through}. */
+    record Delivered(Call call, Filter filter, long after, long through, Seen events) implements Fact {}
+
+    /** A read or look-up that failed, which is always allowed. It is kept for whoever reads the evidence. */
+    record Unanswered(Call call, String reason) implements Fact {}
+
+    /** A node's status said that it was ready. */
+    record Ready(Call call, long head, String history) implements Fact {}
+
+    /** The whole log as one node served it at the end. */
+    record Copy(String node, long events, long digest) implements Fact {}
+
+    /** A new process of this node started, after the last one had ended. */
+    record Started(String node, long at) implements Fact {}
+
+    /** The node was frozen or dead, and owed nobody an answer. */
+    record Stopped(String node, long from, long until) implements Fact {}
+
+    record NoMajority(long from, long until) implements Fact {}
+
+    record Injected(String kind, String detail, long from, long until, boolean hit) implements Fact {}
+
+    /** Something only the harness can see, such as a process that exited or a repaired file. */
+    record Observed(Promise promise, boolean held, long at, String detail) implements Fact {}
+}

@@ -1,0 +1,15 @@
+package io.kestrel.lab.check;
+
+import java.util.List;
+
+/** A query: any of these terms, or everything if there are none. */
+public record Filter(List<Term> anyOf) {
+    public static final Filter EVERYTHING = new Filter(List.of());
+
+    /** Any of these types, if some are listed, with all of these tags. */
+    public record Term(List<String> types, List<String> tags) {}
+
+    public static Filter tagged(String... tags) {
+        return new Filter(List.of(new Term(List.of(), List.of(tags))));
+    }
+}

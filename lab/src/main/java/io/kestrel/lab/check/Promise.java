@@ -1,0 +1,58 @@
+package io.kestrel.lab.check;
+
+/** Everything a run is judged by. The number is that of the promise in docs/guarantees.md; 0 is the model itself. */
+public enum Promise {
+    GAPLESS(0, "positions run 1, 2, 3, … with no gaps"),
+    TIMESTAMPS_NEVER_DECREASE(0, "timestamps never decrease along the log"),
+    ATOMIC(0, "an append's events land together, at consecutive positions, or not at all"),
+    GROUPS_IN_ORDER(0, "a group's members commit in order with nothing between them, and none after one has failed"),
+    NOTHING_INVENTED(0, "every event in the log is one that a client sent, unchanged"),
+    INVALID_IS_TRUE(0, "Invalid is answered only to a request that is invalid"),
+    DURABLE(1, "a Committed append keeps its positions"),
+    CONDITIONAL(2, "an append commits only if its condition holds at its position"),
+    CONFLICT_IS_TRUE(3, "Conflict is answered only over committed events that match, or a group's earlier member"),
+    CONFLICT_IS_FINAL(3, "no copy of a request that conflicted ever commits"),
+    MISSED_EVENTS_ARE_RIGHT(3, "the events that a Conflict carries are exactly those the decision missed"),
+    ONCE(4, "a key is applied at most once, and is looked up before the condition"),
+    KEY_LOOK_UPS_ARE_RIGHT(4, "a key look-up tells what the log holds as of its head"),
+    ONE_ORDER(5, "every read shows the one log as of its head"),
+    SUBSCRIPTIONS_ARE_SEAMLESS(5, "a subscription delivers every match once and in order, resumed on any node"),
+    REAL_TIME_ORDER(5, "an append lands after all that were acknowledged before it was sent"),
+    HEADS_NEVER_SPLIT(6, "a head never splits an append or a group"),
+    TRUNCATION_IS_DECLARED(6, "a read says so if, and only if, it was cut short"),
+    FRESH_IS_FRESH(6, "a fresh read includes every append acknowledged before it began"),
+    AT_LEAST_REACHES(6, "an atLeast read reaches its position or fails"),
+    REFUSED_WAS_NOT_APPLIED(7, "an append that was only ever Refused is not in the log"),
+    NO_COMMIT_WITHOUT_MAJORITY(7, "nothing commits while no majority is reachable"),
+    ANSWERED_IN_TIME(7, "a running node answers every append within its deadline"),
+    RETURNING_NODE_CATCHES_UP(8, "a returning node is either not ready or has caught up"),
+    FOUNDED_ONCE(8, "the history id never changes, and a founded cluster cannot be founded again"),
+    HEALS_BY_ITSELF(9, "once the faults end, every node becomes ready and takes appends with no operator"),
+    DAMAGE_IS_REPAIRED(9, "damage is found, reported and repaired even if nobody reads it"),
+    LOGS_ARE_IDENTICAL(9, "in the end every node serves the same log"),
+    MAJORITY_CARRIES_ON(10, "commits resume while a minority is still dead, frozen, cut off or has sick disks"),
+    FAILED_SYNC_STOPS_THE_NODE(10, "a node whose disk fails a sync stops"),
+    NO_CRASHES(10, "a node stops only when it is killed or its disk fails it"),
+    WIPED_MAJORITY_STOPS(10, "with more than a minority of disks empty, the cluster stops and says so"),
+    EVERY_CALL_SETTLES(11, "after healing, every append and every buyer in a storm has a final answer"),
+    SUBSCRIBERS_KEEP_UP(11, "every subscriber reaches the end of the log, though another never reads"),
+    /** Not a promise of the store, but of the run: without it a pass would mean nothing. */
+    THE_RUN_HAD_TEETH(-1, "the faults hit, and the run saw commits, conflicts, duplicates, reads and deliveries");
+
+    private final int number;
+    private final String wording;
+
+    Promise(int number, String wording) {
+        this.number = number;
+        this.wording = wording;
+    }
+
+    /** Such as "promise 4", for reports. */
+    public String source() {
+        return number > 0 ? "promise " + number : number == 0 ? "the model" : "the run";
+    }
+
+    public String wording() {
+        return wording;
+    }
+}

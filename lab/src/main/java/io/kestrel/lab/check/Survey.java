@@ -1,0 +1,123 @@
+package io.kestrel.lab.check;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The first pass over a history: what the log's events belong to, who knew what when, and when the faults were. */
+final class Survey {
+    private final FinalLog log;
+    private final Verdict verdict;
+    private final Frontier acknowledged;
+    private final Frontier known;
+    private final PositionTable firstOfKey;
+    private final BitSet sent = new BitSet();
+    private final BitSet midAppend = new BitSet();
+    private final BitSet midGroup = new BitSet();
+    private final Queue<Fact.Started> starts = new ConcurrentLinkedQueue<>();
+    private final Queue<Fact.Stopped> stops = new ConcurrentLinkedQueue<>();
+    private final Queue<Fact.NoMajority> outages = new ConcurrentLinkedQueue<>();
+    private final Set<String> histories = ConcurrentHashMap.newKeySet();
+
+    Survey(History history, FinalLog log, Fact.Began began, Verdict verdict) throws IOException {
+        this.log = log;
+        this.verdict = verdict;
+        acknowledged = new Frontier(log.end());
+        known = new Frontier(log.end());
+        firstOfKey = new PositionTable((int) log.end());
+        history.forEachFact(this::take);
+        acknowledged.seal();
+        known.seal();
+
+        int stranger = sent.nextClearBit(Math.toIntExact(began.earlierEvents()) + 1);
+        verdict.require(Promise.NOTHING_INVENTED, stranger > log.end(), () -> "nobody sent the event at " + stranger);
+        verdict.require(Promise.FOUNDED_ONCE, histories.size() <= 1, () -> "ready nodes named histories " + histories);
+    }
+
+    /** The last position of any append acknowledged before {@code time}. */
+    long acknowledgedBefore(long time) {
+        return acknowledged.before(time);
+    }
+
+    /** The highest position that any answer had shown to be committed before {@code time}. */
+    long knownBefore(long time) {
+        return known.before(time);
+    }
+
+    /** 0 if the key was never committed. */
+    long firstPositionOf(String key) {
+        return firstOfKey.get(Digests.of(key));
+    }
+
+    long lastPositionOfAppendAt(long first) {
+        return midAppend.nextClearBit((int) first);
+    }
+
+    boolean splitsAnAppendOrGroup(long head) {
+        return head <= log.end() && (midAppend.get((int) head) || midGroup.get((int) head));
+    }
+
+    /** When the process that answered this call started, or 0 if that is not known. */
+    long startOfProcessAnswering(Call call) {
+        long latest = 0;
+        for (Fact.Started start : starts) {
+            if (start.at() <= call.start() && start.node().equals(call.node())) latest = Math.max(latest, start.at());
+        }
+        return latest;
+    }
+
+    boolean nodeWasStoppedDuring(Call call) {
+        return stops.stream()
+                .anyMatch(stop ->
+                        stop.node().equals(call.node()) && stop.from() <= call.end() && call.start() <= stop.until());
+    }
+
+    boolean noMajorityThroughout(long from, long until) {
+        return outages.stream().anyMatch(outage -> outage.from() <= from && until <= outage.until());
+    }
+
+    private void take(Fact fact) {
+        switch (fact) {
+            case Fact.Request request -> take(request);
+            case Fact.Reading reading ->
+                known.learn(reading.head(), reading.call().end());
+            case Fact.LookUp lookUp -> known.learn(lookUp.head(), lookUp.call().end());
+            case Fact.Ready ready -> histories.add(ready.history());
+            case Fact.Started start -> starts.add(start);
+            case Fact.Stopped stop -> stops.add(stop);
+            case Fact.NoMajority outage -> outages.add(outage);
+            default -> {}
+        }
+    }
+
+    private void take(Fact.Request request) {
+        long previousLast = 0;
+        for (Fact.Member member : request.members()) {
+            long first = member.committedEarlier() ? 0 : log.positionOf(member.events()[0]);
+            claim(member, first, previousLast);
+            previousLast = first == 0 ? 0 : first + member.events().length - 1;
+        }
+        for (Fact.Attempt attempt : request.attempts()) {
+            for (Answer answer : attempt.answers()) {
+                if (!(answer instanceof Answer.Committed committed)) continue;
+                acknowledged.learn(committed.last(), attempt.call().end());
+                known.learn(committed.last(), attempt.call().end());
+            }
+        }
+    }
+
+    private synchronized void claim(Fact.Member member, long first, long previousMembersLast) {
+        for (long event : member.events()) sent.set((int) log.positionOf(event));
+        if (first == 0) return;
+        midAppend.set((int) first, (int) first + member.events().length - 1);
+        if (previousMembersLast != 0) midGroup.set((int) previousMembersLast);
+        long other = firstOfKey.putIfAbsent(Digests.of(member.key()), first);
+        verdict.require(
+                Promise.ONCE,
+                other == 0,
+                () -> "key " + member.key() + " was applied at " + other + " and at " + first);
+    }
+}

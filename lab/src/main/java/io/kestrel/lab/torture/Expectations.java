@@ -1,0 +1,82 @@
+package io.kestrel.lab.torture;
+
+import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.lab.check.Promise;
+import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.load.Patience;
+import io.kestrel.lab.torture.load.Workload;
+import io.kestrel.lab.torture.machine.Machine;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the cluster must achieve by itself, and how long it may take. The limits tell "never" from "slowly". */
+record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice) {
+    private static final Duration TIME_TO_CARRY_ON = Duration.ofSeconds(30);
+    private static final Duration TIME_TO_HEAL = Duration.ofMinutes(2);
+    private static final Duration STOPPED_FOR = Duration.ofSeconds(6);
+
+    void majorityCarriesOn(List<Machine> unharmed, String despite) {
+        boolean committed = Patience.within(
+                TIME_TO_CARRY_ON,
+                () -> workload.commitsThrough(dice.oneOf(unharmed).id()));
+        observe(Promise.MAJORITY_CARRIES_ON, committed, "nothing committed through " + unharmed + " during " + despite);
+    }
+
+    boolean everyNodeHeals(String after) {
+        var pending = new ArrayList<>(rig.machines());
+        boolean healed = Patience.within(TIME_TO_HEAL, () -> {
+            // A crash is recorded as a violation here, and the run goes on to look for more.
+            rig.machines().forEach(Machine::start);
+            pending.removeIf(machine -> machine.node().isReady() && workload.commitsThrough(machine.id()));
+            if (pending.isEmpty())
+                rig.machines().stream()
+                        .filter(machine -> !machine.node().isReady())
+                        .forEach(pending::add);
+            return pending.isEmpty();
+        });
+        if (healed) rig.machines().forEach(Machine::noteReady);
+        observe(Promise.HEALS_BY_ITSELF, healed, pending + " did not recover from " + after);
+        return healed;
+    }
+
+    /** Asks the nodes directly, since these appends must never settle and so are no part of the history. */
+    void wipedMajorityStops(List<Machine> wiped, Operator operator) {
+        boolean saidSo = Patience.within(
+                TIME_TO_CARRY_ON,
+                () -> rig.machines().stream()
+                        .allMatch(machine -> machine.node()
+                                .status()
+                                .map(NodeStatus::waitingFor)
+                                .isPresent()));
+        observe(
+                Promise.WIPED_MAJORITY_STOPS,
+                saidSo,
+                "after " + wiped + " were wiped, not every node said what it waits for");
+        observe(
+                Promise.FOUNDED_ONCE,
+                !operator.found(wiped.getFirst()),
+                "the cluster was founded again beside a surviving disk");
+        boolean carriedOn = Patience.within(
+                STOPPED_FOR,
+                () -> wiped.stream().anyMatch(machine -> machine.node().isReady())
+                        || commits(dice.oneOf(rig.machines())));
+        observe(Promise.WIPED_MAJORITY_STOPS, !carriedOn, "the cluster carried on after " + wiped + " were wiped");
+    }
+
+    private boolean commits(Machine machine) {
+        Append probe = Append.of(Event.of("Probe"));
+        return workload.handle(machine.id())
+                        .append(probe, Duration.ofSeconds(1))
+                        .join()
+                instanceof AppendResult.Committed;
+    }
+
+    private void observe(Promise promise, boolean held, String complaint) {
+        history.observe(promise, held, held ? "" : complaint + "\n" + rig.describe());
+    }
+}

@@ -1,0 +1,63 @@
+package io.kestrel.lab.torture;
+
+import java.util.Locale;
+
+/** What can be done to a cluster. */
+public enum Fault {
+    KILL(Reach.ANY),
+    POLITE_STOP(Reach.ANY),
+    FREEZE(Reach.ANY),
+    /** Some nodes on one side and the rest on the other, or each alone. */
+    PARTITION(Reach.ANY),
+    LEADER_ISOLATED(Reach.LEADER),
+    ONE_WAY_PARTITION(Reach.ANY),
+    /** Only some links are cut, so nodes disagree about who is reachable. */
+    PARTIAL_PARTITION(Reach.ANY),
+    DELAY(Reach.ANY),
+    LOSS(Reach.ANY),
+    POWER_LOSS(Reach.ANY),
+    POWER_LOSS_EVERYWHERE(Reach.ALL),
+    TORN_WRITES(Reach.ANY),
+    FLIPPED_BIT(Reach.MINORITY_OF_DISKS),
+    /** Each node is damaged, in a different place. */
+    DAMAGE_EVERYWHERE(Reach.ALL),
+    WIPED_DISK(Reach.MINORITY_OF_DISKS),
+    ROLLED_BACK_DISK(Reach.MINORITY_OF_DISKS),
+    FULL_DISK(Reach.ANY),
+    STALLED_DISK(Reach.ANY),
+    SLOW_DISK(Reach.ANY),
+    FAILED_SYNC(Reach.ANY),
+    CLOCK_JUMP(Reach.LEADER),
+    LEADER_TRANSFER(Reach.LEADER),
+    /** Nodes that lag and nodes that forget are left to form a majority among themselves. */
+    AMNESIA(Reach.SCRIPTED),
+    /** A voter is replaced by a new one. */
+    MEMBERSHIP_CHANGE(Reach.SCRIPTED),
+    /** The cluster cannot come back from this, so it ends a round. */
+    WIPED_MAJORITY(Reach.FINALE);
+
+    /** Which nodes a fault may strike. */
+    enum Reach {
+        ANY,
+        LEADER,
+        ALL,
+        /** The promises hold only while most disks keep what they synced. */
+        MINORITY_OF_DISKS,
+        SCRIPTED,
+        FINALE
+    }
+
+    private final Reach reach;
+
+    Fault(Reach reach) {
+        this.reach = reach;
+    }
+
+    Reach reach() {
+        return reach;
+    }
+
+    String label() {
+        return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+}

@@ -1,0 +1,270 @@
+package io.kestrel.lab.torture;
+
+import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.lab.check.Promise;
+import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.load.Patience;
+import io.kestrel.lab.torture.load.Workload;
+import io.kestrel.lab.torture.machine.Machine;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Strikes the cluster in episodes of one to three overlapping faults. It deals from a shuffled deck, so that every kind
+ * gets its turn. It keeps to the one limit that the promises set: no more than a minority of disks lose synced data
+ * before the cluster has healed.
+ */
+final class Nemesis {
+    private final Rig rig;
+    private final Workload workload;
+    private final HistoryWriter history;
+    private final Dice dice;
+    private final Consumer<String> narrator;
+    private final Set<Fault> faults;
+    private final NetworkFaults network;
+    private final MachineFaults machines;
+    private final Damage damage;
+    private final Operator operator;
+    private final Expectations expect;
+    private final Deque<Fault> deck = new ArrayDeque<>();
+    private final Set<Machine> harmedDisks = new LinkedHashSet<>();
+    private boolean healed = true;
+
+    Nemesis(
+            Rig rig,
+            Workload workload,
+            HistoryWriter history,
+            Set<Fault> faults,
+            Dice dice,
+            Consumer<String> narrator) {
+        this.rig = rig;
+        this.workload = workload;
+        this.history = history;
+        this.faults = new TreeSet<>(faults);
+        this.dice = dice;
+        this.narrator = narrator;
+        network = new NetworkFaults(rig, dice);
+        machines = new MachineFaults(history, dice);
+        damage = new Damage(history, dice);
+        operator = new Operator(workload, dice.split());
+        expect = new Expectations(rig, workload, history, dice.split());
+    }
+
+    /** Returns whether the cluster is whole again at the end. It stops early if the cluster does not heal. */
+    boolean rage(Duration length) {
+        long end = System.nanoTime() + length.toNanos();
+        do {
+            dice.pause(500, 2_000);
+            if (deck.isEmpty()) deck.addAll(dice.shuffled(among(Fault.Reach.FINALE)));
+            Fault fault = deck.remove();
+            if (fault.reach() == Fault.Reach.SCRIPTED && !healed && !awaitHealing("earlier faults")) return false;
+
+            var episode = new Episode(rig, history, narrator);
+            switch (fault) {
+                case AMNESIA -> playAmnesia(episode);
+                case MEMBERSHIP_CHANGE -> playMembershipChange(episode);
+                default -> play(fault, episode);
+            }
+            healed = false;
+            // Now and then the next faults strike a cluster that is still recovering.
+            boolean hurry = harmedDisks.isEmpty()
+                    && !damage.isOutstanding()
+                    && fault.reach() != Fault.Reach.SCRIPTED
+                    && dice.percent(25);
+            if (!hurry && !awaitHealing(episode.toString())) return false;
+        } while (System.nanoTime() - end < 0);
+        return healed || awaitHealing("the last faults");
+    }
+
+    /** To be called while no client reads. */
+    void damageUnread() {
+        if (!faults.contains(Fault.DAMAGE_EVERYWHERE)) return;
+        var episode = new Episode(rig, history, narrator);
+        episode.heal(episode.add(Fault.DAMAGE_EVERYWHERE, damage.requireRepairUnread(dice.shuffled(rig.machines()))));
+    }
+
+    void wipeAMajority() {
+        if (!faults.contains(Fault.WIPED_MAJORITY)) return;
+        List<Machine> wiped = dice.shuffled(rig.machines()).subList(0, rig.minority() + 1);
+        if (dice.percent(50)) rig.machines().forEach(Machine::kill);
+        wiped.forEach(Machine::setDiskAside);
+        rig.machines().forEach(Machine::start);
+        var episode = new Episode(rig, history, narrator);
+        episode.heal(episode.add(Fault.WIPED_MAJORITY, new Strike(wiped, "", true, () -> {})));
+        expect.wipedMajorityStops(wiped, operator);
+    }
+
+    private void play(Fault first, Episode episode) {
+        episode.add(first, strike(first));
+        for (int more = dice.percent(55) ? 0 : dice.between(1, 2); more > 0; more--) {
+            dice.pause(0, 1_500);
+            Fault next = dice.oneOf(among(Fault.Reach.FINALE, Fault.Reach.SCRIPTED));
+            if (next != first && !clash(first, next)) episode.add(next, strike(next));
+        }
+        episode.hold(Duration.ofMillis(dice.between(500, 4_000)));
+        if (healed && episode.victims().size() <= rig.minority())
+            expect.majorityCarriesOn(rig.allBut(episode.victims()), episode.toString());
+        episode.healAll(dice);
+    }
+
+    /** A node's damage on top of every node's could leave no good copy of something. */
+    private boolean clash(Fault first, Fault next) {
+        boolean damagedEverywhere = first == Fault.DAMAGE_EVERYWHERE;
+        return next == Fault.DAMAGE_EVERYWHERE || (damagedEverywhere && next.reach() == Fault.Reach.MINORITY_OF_DISKS);
+    }
+
+    /** Without the rejoin rules, this loses acknowledged appends. */
+    private void playAmnesia(Episode episode) {
+        List<Machine> order = leaderFirst().reversed();
+        List<Machine> lagging = order.subList(0, rig.minority());
+        List<Machine> forgetful = order.subList(rig.minority(), rig.minority() + dice.between(1, rig.minority()));
+        List<Machine> knowing = order.subList(lagging.size() + forgetful.size(), order.size());
+        boolean rollBack = dice.percent(50);
+        if (rollBack) forgetful.forEach(Machine::copyDisk);
+
+        Strike lag = episode.add(Fault.PARTITION, network.split(lagging));
+        expect.majorityCarriesOn(rig.allBut(lagging), episode.toString());
+        dice.pause(500, 1_500);
+        episode.add(Fault.PARTITION, network.split(knowing));
+        forgetful.forEach(rollBack ? Machine::rollBack : Machine::wipe);
+        harmedDisks.addAll(forgetful);
+        episode.add(Fault.AMNESIA, new Strike(forgetful, rollBack ? "rolled back" : "wiped", true, () -> {}));
+        episode.heal(lag);
+        forgetful.forEach(Machine::start);
+        Patience.within(
+                Duration.ofSeconds(60),
+                () -> forgetful.stream()
+                        .allMatch(machine -> machine.node().status().isPresent()));
+        episode.hold(Duration.ofSeconds(5));
+        episode.healAll(dice);
+    }
+
+    private void playMembershipChange(Episode episode) {
+        Machine leaving = someMachines(1).getFirst();
+        List<Machine> staying = rig.allBut(List.of(leaving));
+        Machine joining = rig.addMachine();
+        workload.add(Rig.targetOf(joining));
+        var obstacle = CompletableFuture.supplyAsync(
+                () -> operator.replace(leaving, joining, staying), Thread::startVirtualThread);
+        narrator.accept("replacing " + leaving + " by " + joining);
+
+        List<Fault> others = among(Fault.Reach.FINALE, Fault.Reach.SCRIPTED, Fault.Reach.MINORITY_OF_DISKS);
+        others.removeAll(List.of(Fault.DAMAGE_EVERYWHERE, Fault.LEADER_TRANSFER));
+        if (!others.isEmpty() && dice.percent(70)) {
+            dice.pause(0, 3_000);
+            Fault other = dice.oneOf(others);
+            episode.add(other, strike(other));
+            dice.pause(500, 3_000);
+            episode.healAll(dice);
+        }
+        while (!Patience.within(Duration.ofSeconds(1), obstacle::isDone))
+            rig.machines().forEach(Machine::start);
+        boolean replaced = obstacle.join().isEmpty();
+        history.observe(
+                Promise.HEALS_BY_ITSELF,
+                replaced,
+                obstacle.join()
+                        .map(why -> why + " during " + episode + "\n" + rig.describe())
+                        .orElse(""));
+        episode.heal(
+                episode.add(Fault.MEMBERSHIP_CHANGE, new Strike(List.of(leaving, joining), "", replaced, () -> {})));
+        // Clients keep asking the removed node for a while, and what it answers must still be right.
+        dice.pause(500, 2_000);
+        workload.remove(leaving.id());
+        rig.discard(leaving);
+    }
+
+    private Strike strike(Fault fault) {
+        List<Machine> victims = victimsOf(fault);
+        return switch (fault) {
+            case KILL -> machines.kill(victims);
+            case POLITE_STOP -> machines.stopPolitely(victims);
+            case FREEZE -> machines.freeze(victims);
+            case PARTITION -> network.partition(victims);
+            case LEADER_ISOLATED -> network.split(victims);
+            case ONE_WAY_PARTITION -> network.oneWay(victims);
+            case PARTIAL_PARTITION -> network.partial(victims);
+            case DELAY -> network.delay(victims);
+            case LOSS -> network.loss(victims);
+            case POWER_LOSS -> machines.cutPower(victims, false);
+            case POWER_LOSS_EVERYWHERE -> machines.cutPower(victims, dice.percent(40));
+            case TORN_WRITES -> machines.cutPower(victims, true);
+            case FLIPPED_BIT -> damage.flipAnywhere(victims);
+            case DAMAGE_EVERYWHERE -> damage.flipColdEvents(victims);
+            case WIPED_DISK -> machines.wipe(victims);
+            case ROLLED_BACK_DISK -> machines.rollBack(victims);
+            case FULL_DISK -> machines.fillDisk(victims);
+            case STALLED_DISK -> machines.stallDisk(victims);
+            case SLOW_DISK -> machines.slowDisk(victims, dice.between(20, 600));
+            case FAILED_SYNC -> machines.failSync(victims);
+            case CLOCK_JUMP -> machines.jumpClock(victims);
+            case LEADER_TRANSFER -> transferLeadership(victims);
+            case AMNESIA, MEMBERSHIP_CHANGE, WIPED_MAJORITY ->
+                throw new IllegalArgumentException(fault + " is an episode of its own");
+        };
+    }
+
+    private Strike transferLeadership(List<Machine> leader) {
+        Machine successor = dice.percent(70) ? dice.oneOf(rig.allBut(leader)) : null;
+        boolean done = operator.transferLeadership(dice.oneOf(rig.machines()), successor);
+        return new Strike(
+                List.of(), "from " + leader + " to " + (successor == null ? "anyone" : successor), done, () -> {});
+    }
+
+    private List<Machine> victimsOf(Fault fault) {
+        int all = rig.machines().size();
+        return switch (fault.reach()) {
+            case LEADER -> leaderFirst().subList(0, 1);
+            case ALL, SCRIPTED, FINALE -> dice.shuffled(rig.machines());
+            case ANY ->
+                someMachines(
+                        dice.percent(65) ? dice.between(1, rig.minority()) : dice.between(rig.minority() + 1, all));
+            case MINORITY_OF_DISKS -> {
+                for (Machine machine : someMachines(dice.between(1, rig.minority()))) {
+                    if (harmedDisks.size() < rig.minority()) harmedDisks.add(machine);
+                }
+                yield List.copyOf(harmedDisks);
+            }
+        };
+    }
+
+    private List<Machine> someMachines(int count) {
+        return (dice.percent(35) ? leaderFirst() : dice.shuffled(rig.machines())).subList(0, count);
+    }
+
+    private List<Machine> leaderFirst() {
+        List<Machine> order = dice.shuffled(rig.machines());
+        rig.leader().ifPresent(leader -> Collections.swap(order, 0, order.indexOf(leader)));
+        return order;
+    }
+
+    private List<Fault> among(Fault.Reach... excluded) {
+        return faults.stream()
+                .filter(fault -> !List.of(excluded).contains(fault.reach()))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private boolean awaitHealing(String after) {
+        healed = expect.everyNodeHeals(after);
+        if (healed && damage.isOutstanding()) {
+            damage.awaitRepair();
+            healed = expect.everyNodeHeals(after);
+        }
+        harmedDisks.clear();
+        narrator.accept(
+                healed
+                        ? "  whole again; %,d appends so far".formatted(workload.commits())
+                        : "  THE CLUSTER DID NOT HEAL");
+        return healed;
+    }
+}

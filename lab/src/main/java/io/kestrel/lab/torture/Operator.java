@@ -1,0 +1,79 @@
+package io.kestrel.lab.torture;
+
+import io.kestrel.client.NodeHandle;
+import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.load.Patience;
+import io.kestrel.lab.torture.load.Workload;
+import io.kestrel.lab.torture.machine.Machine;
+import io.kestrel.model.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the orders that an operator would, and repeats them until the cluster shows that they were carried out. */
+record Operator(Workload workload, Dice dice) {
+    private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration TIME_TO_CHANGE = Duration.ofMinutes(2);
+
+    boolean transferLeadership(Machine through, @Nullable Machine to) {
+        try {
+            workload.handle(through.id()).admin(Duration.ofSeconds(5)).transferLeadership(to == null ? null : to.id());
+            return true;
+        } catch (RuntimeException refused) {
+            return false;
+        }
+    }
+
+    boolean found(Machine through) {
+        try {
+            workload.handle(through.id()).admin(Duration.ofSeconds(5)).found();
+            return true;
+        } catch (RuntimeException refused) {
+            return false;
+        }
+    }
+
+    /** Returns what stood in the way, if the change could not be made. */
+    Optional<String> replace(Machine leaving, Machine joining, List<Machine> staying) {
+        Supplier<Optional<String>> add = () -> order(
+                staying,
+                joining,
+                true,
+                node -> node.admin(ORDER_TIMEOUT)
+                        .addVoter(joining.id(), joining.node().spec().advertisedPeer()));
+        Supplier<Optional<String>> remove = () ->
+                order(staying, leaving, false, node -> node.admin(ORDER_TIMEOUT).removeVoter(leaving.id()));
+        return dice.percent(60) ? add.get().or(remove) : remove.get().or(add);
+    }
+
+    private Optional<String> order(List<Machine> staying, Machine subject, boolean toVote, Consumer<NodeHandle> order) {
+        var obstacle = new AtomicReference<>("it was accepted, but the members do not show it");
+        boolean done = Patience.within(TIME_TO_CHANGE, () -> {
+            try {
+                order.accept(workload.handle(dice.oneOf(staying).id()));
+            } catch (RuntimeException refused) {
+                obstacle.set(refused.toString());
+            }
+            return Patience.within(
+                    Duration.ofSeconds(1), () -> staying.stream().allMatch(witness -> shows(witness, subject, toVote)));
+        });
+        return done
+                ? Optional.empty()
+                : Optional.of((toVote ? "adding " : "removing ") + subject + " failed: " + obstacle);
+    }
+
+    private static boolean shows(Machine witness, Machine subject, boolean toVote) {
+        return witness.node()
+                .status()
+                .filter(NodeStatus::ready)
+                .filter(status -> toVote
+                        == status.members().stream()
+                                .anyMatch(
+                                        member -> member.voter() && member.id().equals(subject.id())))
+                .isPresent();
+    }
+}

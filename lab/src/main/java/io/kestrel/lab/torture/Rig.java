@@ -1,0 +1,123 @@
+package io.kestrel.lab.torture;
+
+import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.FreePorts;
+import io.kestrel.lab.cluster.LocalCluster;
+import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.lab.net.FaultyNetwork;
+import io.kestrel.lab.torture.load.Target;
+import io.kestrel.lab.torture.machine.Controls.Ailment;
+import io.kestrel.lab.torture.machine.Machine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** The cluster under torture: its machines and the network between them. */
+final class Rig implements AutoCloseable {
+    private final FaultyNetwork network = new FaultyNetwork();
+    private final List<Integer> proxyPorts = new ArrayList<>();
+    private final List<Machine> machines = new ArrayList<>();
+    private final HistoryWriter history;
+    private final LocalCluster cluster;
+    private final int voters;
+
+    Rig(TortureOptions options, HistoryWriter history) {
+        this.history = history;
+        voters = options.nodes();
+        ClusterOptions shape = ClusterOptions.in(options.folder().resolve("cluster"))
+                .nodes(voters)
+                .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
+                        .withMainClass(options.nodeMain())
+                        .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)));
+        cluster = LocalCluster.start(options.isLight() ? shape.light() : shape);
+        cluster.nodes().forEach(node -> machines.add(new Machine(node, history)));
+    }
+
+    FaultyNetwork network() {
+        return network;
+    }
+
+    List<Machine> machines() {
+        return List.copyOf(machines);
+    }
+
+    List<Machine> allBut(Collection<Machine> some) {
+        return machines.stream().filter(machine -> !some.contains(machine)).toList();
+    }
+
+    int minority() {
+        return (voters - 1) / 2;
+    }
+
+    Optional<Machine> leader() {
+        return cluster.findLeader()
+                .flatMap(leader -> machines.stream()
+                        .filter(machine -> machine.id().equals(leader.id()))
+                        .findAny());
+    }
+
+    /** A running node on an empty disk, which is no member yet. */
+    Machine addMachine() {
+        var machine = new Machine(cluster.addNode(), history);
+        machines.add(machine);
+        return machine;
+    }
+
+    void discard(Machine machine) {
+        machine.retire();
+        machines.remove(machine);
+        cluster.discard(machine.node());
+    }
+
+    /** False only if, whoever led, no majority could both hear it and sync. */
+    boolean couldCommit() {
+        return machines.stream()
+                .filter(Machine::isRunning)
+                .anyMatch(leader -> machines.stream()
+                                .filter(other -> couldAcknowledge(other, leader))
+                                .count()
+                        > minority());
+    }
+
+    String describe() {
+        return cluster.describe();
+    }
+
+    static Target targetOf(Machine machine) {
+        return new Target(
+                machine.id(),
+                machine.node().spec().grpc(),
+                machine.node().spec().http());
+    }
+
+    @Override
+    public void close() throws IOException {
+        machines.forEach(Machine::retire);
+        cluster.close();
+        network.close();
+        proxyPorts.forEach(FreePorts::release);
+    }
+
+    private boolean couldAcknowledge(Machine machine, Machine leader) {
+        boolean stalled = machine.has(Ailment.STALLED) && machine.met(Ailment.STALLED);
+        boolean linked = machine.equals(leader)
+                || !(network.isCut(leader.place(), machine.place()) || network.isCut(machine.place(), leader.place()));
+        return machine.isRunning() && !stalled && linked;
+    }
+
+    private NodeSpec behindProxy(NodeSpec spec) {
+        int place = spec.number() - 1;
+        proxyPorts.add(FreePorts.claim());
+        try {
+            return spec.withPeerHost(FaultyNetwork.hostOf(place))
+                    .withAdvertisedPeer(network.proxy(place, proxyPorts.getLast(), NodeSpec.port(spec.peer())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot listen on " + FaultyNetwork.hostOf(place) + "; on macOS, add it to lo0 as an alias", e);
+        }
+    }
+}

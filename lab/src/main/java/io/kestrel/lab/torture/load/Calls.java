@@ -1,0 +1,198 @@
+package io.kestrel.lab.torture.load;
+
+import io.kestrel.lab.check.Call;
+import io.kestrel.lab.check.Fact;
+import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.lab.check.Promise;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.UnavailableException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes calls and records them. Nothing reaches the cluster except through here or a {@link Subscriber}. */
+final class Calls {
+    static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final int REMEMBERED = 2_048;
+
+    private final Doors doors;
+    private final HistoryWriter history;
+    private final AtomicLong highestSeen = new AtomicLong();
+    private final LongAdder commits = new LongAdder();
+    /** Settled requests that are not recorded yet, since they may be sent again much later. */
+    private final AtomicReferenceArray<@Nullable Exchange> remembered = new AtomicReferenceArray<>(REMEMBERED);
+
+    private volatile boolean givingUp;
+
+    Calls(Doors doors, HistoryWriter history) {
+        this.doors = doors;
+        this.history = history;
+    }
+
+    /** A position that is certainly committed, and is the head or near it. */
+    long highestSeen() {
+        return highestSeen.get();
+    }
+
+    long commits() {
+        return commits.sum();
+    }
+
+    boolean isGivingUp() {
+        return givingUp;
+    }
+
+    /** Sends a request through any door, sometimes through two at once, and returns its first member's answer. */
+    @Nullable
+    AppendResult send(Exchange exchange, Dice dice) {
+        CompletableFuture<Void> twin = CompletableFuture.completedFuture(null);
+        if (dice.percent(8)) {
+            Dice own = dice.split();
+            twin = CompletableFuture.runAsync(
+                    () -> attempt(exchange, doors.any(own), timeout(own)), Thread::startVirtualThread);
+        }
+        attempt(exchange, doors.any(dice), timeout(dice));
+        twin.join();
+        settle(exchange, dice);
+        if (dice.percent(5) && exchange.isSettled()) attempt(exchange, doors.any(dice), TIMEOUT);
+        AppendResult outcome = exchange.outcome();
+        Exchange done = dice.percent(10) && exchange.isSettled()
+                ? remembered.getAndSet(dice.below(REMEMBERED), exchange)
+                : exchange;
+        if (done != null) record(done);
+        return outcome;
+    }
+
+    /** Makes the first attempt through this door. Returns whether that attempt was acknowledged. */
+    boolean sendThrough(Door door, Exchange exchange, Dice dice) {
+        boolean committed = attempt(exchange, door, TIMEOUT);
+        settle(exchange, dice);
+        record(exchange);
+        return committed;
+    }
+
+    /** One attempt, after which the caller must {@link #settle} and {@link #record} the exchange. */
+    boolean attempt(Exchange exchange, Door door, Duration timeout) {
+        List<AppendResult> results = exchange.attempt(door, timeout, history);
+        for (AppendResult result : results) {
+            if (!(result instanceof AppendResult.Committed committed)) continue;
+            saw(committed.last());
+            if (!committed.duplicate()) commits.increment();
+        }
+        return results.getFirst() instanceof AppendResult.Committed;
+    }
+
+    /** Half of the refused requests are dropped, for only then would a Refused that was applied show in the log. */
+    void settle(Exchange exchange, Dice dice) {
+        while (!exchange.isSettled() && !givingUp && !(exchange.wasOnlyRefused() && dice.percent(50))) {
+            dice.pause(20, 400);
+            attempt(exchange, doors.any(dice), TIMEOUT);
+        }
+    }
+
+    void record(Exchange exchange) {
+        history.record(exchange.toFact());
+    }
+
+    /** Sends an old request again, and returns it, if one is at hand. */
+    Optional<Exchange> resendAnOldRequest(Dice dice) {
+        Exchange old = remembered.getAndSet(dice.below(REMEMBERED), null);
+        if (old == null) return Optional.empty();
+        attempt(old, doors.any(dice), TIMEOUT);
+        record(old);
+        return Optional.of(old);
+    }
+
+    Optional<ReadResult> read(Read read, Dice dice) {
+        return read(doors.any(dice), read);
+    }
+
+    Optional<ReadResult> read(Door door, Read read) {
+        return ask(door, () -> door.read(read, TIMEOUT), (call, result) -> {
+            saw(result.head());
+            List<Fact.Selected> selections = IntStream.range(
+                            0, read.selections().size())
+                    .mapToObj(i -> Facts.selected(
+                            read.selections().get(i), result.matches().get(i)))
+                    .toList();
+            history.record(new Fact.Reading(
+                    call, Facts.reach(read.consistency()), result.head().value(), selections));
+        });
+    }
+
+    void lookUp(String key, Consistency consistency, Dice dice) {
+        Door door = doors.any(dice);
+        ask(door, () -> door.lookUp(key, consistency, TIMEOUT), (call, result) -> {
+            AppendResult.Committed found = result.committed();
+            history.record(new Fact.LookUp(
+                    call,
+                    Facts.reach(consistency),
+                    key,
+                    result.head().value(),
+                    found == null ? 0 : found.first().value(),
+                    found == null ? 0 : found.last().value()));
+        });
+    }
+
+    void askForStatus(DirectDoor door) {
+        ask(door, () -> door.handle().status(TIMEOUT).join(), (call, status) -> {
+            if (status.ready())
+                history.record(new Fact.Ready(call, status.head().value(), String.valueOf(status.history())));
+        });
+    }
+
+    /** From now on requests are recorded as they stand, settled or not. */
+    void giveUp() {
+        givingUp = true;
+    }
+
+    void recordRemembered() {
+        for (int i = 0; i < REMEMBERED; i++) {
+            Exchange old = remembered.getAndSet(i, null);
+            if (old != null) record(old);
+        }
+    }
+
+    private <T> Optional<T> ask(Door door, Supplier<T> question, BiConsumer<Call, T> recorder) {
+        long start = history.now();
+        T answer;
+        try {
+            answer = question.get();
+        } catch (CompletionException | UnavailableException | InvalidRequestException | UncheckedIOException e) {
+            Throwable cause = e instanceof CompletionException ? Objects.requireNonNullElse(e.getCause(), e) : e;
+            history.record(
+                    new Fact.Unanswered(new Call(door.node(), door.route(), start, history.now()), cause.toString()));
+            if (cause instanceof InvalidRequestException) {
+                history.observe(Promise.INVALID_IS_TRUE, false, door.node() + " called a read invalid: " + cause);
+            }
+            return Optional.empty();
+        }
+        recorder.accept(new Call(door.node(), door.route(), start, history.now()), answer);
+        return Optional.of(answer);
+    }
+
+    /** A few deadlines are so short that they pass while the append is on its way. */
+    private static Duration timeout(Dice dice) {
+        return dice.percent(5) ? Duration.ofMillis(dice.between(1, 20)) : TIMEOUT;
+    }
+
+    private void saw(Position position) {
+        if (position.value() > highestSeen.get()) highestSeen.accumulateAndGet(position.value(), Math::max);
+    }
+}

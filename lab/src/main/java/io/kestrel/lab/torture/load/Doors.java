@@ -1,0 +1,77 @@
+package io.kestrel.lab.torture.load;
+
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.NodeHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Every way into the cluster, as its members come and go. */
+final class Doors implements AutoCloseable {
+    private static final int CONNECTIONS_A_NODE = 4;
+    private static final int CLIENTS = 4;
+
+    private final ClientRuntime runtime;
+    private final Map<String, List<DirectDoor>> direct = new ConcurrentHashMap<>();
+    private final List<ClientDoor> clients = new ArrayList<>();
+    private volatile List<HttpDoor> http = List.of();
+
+    Doors(List<Target> targets, int threads) {
+        runtime = ClientRuntime.start(threads);
+        targets.forEach(this::add);
+        List<String> addresses = targets.stream().map(Target::grpc).toList();
+        for (int i = 0; i < CLIENTS; i++)
+            clients.add(new ClientDoor(
+                    KestrelClient.builder(addresses).runtime(runtime).build()));
+    }
+
+    synchronized void add(Target target) {
+        direct.put(
+                target.id(),
+                Stream.generate(() -> new DirectDoor(target.id(), NodeHandle.open(runtime, target.grpc())))
+                        .limit(CONNECTIONS_A_NODE)
+                        .toList());
+        http = Stream.concat(http.stream(), Stream.of(new HttpDoor(target.id(), target.http())))
+                .toList();
+    }
+
+    synchronized void remove(String node) {
+        http = http.stream().filter(door -> !door.node().equals(node)).toList();
+    }
+
+    List<String> nodes() {
+        return http.stream().map(HttpDoor::node).toList();
+    }
+
+    DirectDoor to(String node, Dice dice) {
+        return dice.oneOf(Objects.requireNonNull(direct.get(node)));
+    }
+
+    DirectDoor anyDirect(Dice dice) {
+        return to(dice.oneOf(http).node(), dice);
+    }
+
+    ClientDoor anyClient(Dice dice) {
+        return dice.oneOf(clients);
+    }
+
+    Door any(Dice dice) {
+        return dice.percent(60) ? anyDirect(dice) : dice.percent(70) ? anyClient(dice) : dice.oneOf(http);
+    }
+
+    /** For load in bulk, which would only measure the HTTP client. */
+    Door anyGrpc(Dice dice) {
+        return dice.percent(10) ? anyDirect(dice) : anyClient(dice);
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(door -> door.client().close());
+        direct.values().forEach(doors -> doors.forEach(door -> door.handle().close()));
+        runtime.close();
+    }
+}

@@ -1,0 +1,71 @@
+package io.kestrel.lab.torture.load;
+
+import io.kestrel.lab.check.Answer;
+import io.kestrel.lab.check.Call;
+import io.kestrel.lab.check.Fact;
+import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Group;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One request and every attempt to send it. Several threads may send it at once. */
+final class Exchange {
+    private final Group group;
+    private final int committedEarlier;
+    private final List<Fact.Attempt> attempts = new CopyOnWriteArrayList<>();
+    private volatile @Nullable AppendResult outcome;
+
+    Exchange(Append append) {
+        this(Group.of(append), -1);
+    }
+
+    /** @param committedEarlier the member that repeats an append already acknowledged, or -1 */
+    Exchange(Group group, int committedEarlier) {
+        this.group = group;
+        this.committedEarlier = committedEarlier;
+    }
+
+    Group group() {
+        return group;
+    }
+
+    /** The first member's final answer, once it has one. */
+    @Nullable
+    AppendResult outcome() {
+        return outcome;
+    }
+
+    List<AppendResult> attempt(Door door, Duration timeout, HistoryWriter history) {
+        long start = history.now();
+        List<AppendResult> results = door.append(group, timeout);
+        var call = new Call(door.node(), door.route(), start, history.now());
+        List<Answer> answers = results.stream().map(Facts::answer).toList();
+        attempts.add(new Fact.Attempt(call, timeout.toMillis(), answers));
+        if (answers.getFirst().settles()) outcome = results.getFirst();
+        return results;
+    }
+
+    boolean isSettled() {
+        return IntStream.range(0, group.members().size())
+                .allMatch(member -> attempts.stream()
+                        .anyMatch(attempt -> attempt.answers().get(member).settles()));
+    }
+
+    boolean wasOnlyRefused() {
+        return attempts.stream()
+                .flatMap(attempt -> attempt.answers().stream())
+                .allMatch(Answer.Refused.class::isInstance);
+    }
+
+    Fact.Request toFact() {
+        List<Fact.Member> members = IntStream.range(0, group.members().size())
+                .mapToObj(member -> Facts.member(group.members().get(member), member == committedEarlier))
+                .toList();
+        return new Fact.Request(Facts.guards(group.shared()), members, List.copyOf(attempts));
+    }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.lab.torture.load;
+
+import io.kestrel.lab.check.Answer;
+import io.kestrel.lab.check.Digests;
+import io.kestrel.lab.check.Fact;
+import io.kestrel.lab.check.Filter;
+import io.kestrel.lab.check.Guard;
+import io.kestrel.lab.check.Seen;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import java.util.List;
+
+/** Translates from the store's model into the checker's. */
+final class Facts {
+    private Facts() {}
+
+    static Filter filter(Query query) {
+        return new Filter(query.items().stream()
+                .map(item -> new Filter.Term(item.types(), item.tags()))
+                .toList());
+    }
+
+    static List<Guard> guards(Condition condition) {
+        return condition.clauses().stream()
+                .map(clause -> new Guard(filter(clause.query()), clause.after().value(), clause.tolerate()))
+                .toList();
+    }
+
+    static Fact.Member member(Append append, boolean committedEarlier) {
+        long[] events = append.events().stream().mapToLong(Facts::digest).toArray();
+        return new Fact.Member(append.key(), events, guards(append.condition()), committedEarlier);
+    }
+
+    static Fact.Logged logged(StoredEvent stored) {
+        Event event = stored.event();
+        return new Fact.Logged(
+                stored.position().value(), stored.timestampMillis(), event.type(), event.tags(), digest(event));
+    }
+
+    static Seen seen(List<StoredEvent> events) {
+        return Seen.of(events.stream().map(Facts::logged).toList());
+    }
+
+    static Fact.Reach reach(Consistency consistency) {
+        return switch (consistency) {
+            case Consistency.Fresh _ -> new Fact.Reach(true, 0);
+            case Consistency.AtLeast(Position position) -> new Fact.Reach(false, position.value());
+        };
+    }
+
+    static Fact.Selected selected(Selection asked, Matches found) {
+        return new Fact.Selected(
+                filter(asked.query()),
+                asked.after().value(),
+                asked.before().value(),
+                Fact.Mode.valueOf(asked.mode().name()),
+                asked.limit(),
+                seen(found.events()),
+                found.count(),
+                found.truncated());
+    }
+
+    static Answer answer(AppendResult result) {
+        return switch (result) {
+            case AppendResult.Committed done ->
+                new Answer.Committed(done.first().value(), done.last().value(), done.duplicate());
+            case AppendResult.Conflict conflict -> conflict(conflict);
+            case AppendResult.Refused refused -> new Answer.Refused(refused.reason());
+            case AppendResult.Unknown unknown -> new Answer.Unknown(unknown.reason());
+            case AppendResult.Invalid invalid ->
+                new Answer.Invalid(reason(invalid.kind()), invalid.field() + ": " + invalid.message());
+        };
+    }
+
+    private static Answer conflict(AppendResult.Conflict conflict) {
+        AppendResult.Missed missed = conflict.missed();
+        return switch (conflict.cause()) {
+            case AppendResult.FailedMember(int member) -> new Answer.FailedMember(member);
+            case AppendResult.BrokenClause(int clause, Position position) ->
+                new Answer.BrokenGuard(
+                        clause,
+                        position.value(),
+                        missed == null
+                                ? null
+                                : new Answer.Missed(
+                                        seen(missed.events()), missed.head().value(), missed.truncated()));
+        };
+    }
+
+    private static Answer.Reason reason(AppendResult.Invalid.Kind kind) {
+        return switch (kind) {
+            case KEY_REUSED -> Answer.Reason.KEY_REUSED;
+            case BEYOND_HEAD -> Answer.Reason.BEYOND_HEAD;
+            case MALFORMED, TOO_LARGE, OTHER_HISTORY -> Answer.Reason.OTHER;
+        };
+    }
+
+    /** Tags and metadata are summed, since their order means nothing. */
+    private static long digest(Event event) {
+        long unordered = 0;
+        for (String tag : event.tags()) unordered += Digests.of(tag);
+        for (var entry : event.metadata().entrySet())
+            unordered += Digests.mix(Digests.of(entry.getKey()), Digests.of(entry.getValue()));
+        long digest =
+                Digests.mix(Digests.of(event.type()), Digests.of(event.data().sharedArray()));
+        digest = Digests.mix(digest, unordered);
+        return event.id() == null
+                ? digest
+                : Digests.mix(digest, Digests.of(event.id().toString()));
+    }
+}

@@ -1,0 +1,179 @@
+package io.kestrel.lab.torture.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** The JSON of the HTTP routes, as any user would write it: with none of the server's code. */
+final class HttpBodies {
+    static final ObjectMapper JSON = new ObjectMapper();
+
+    private HttpBodies() {}
+
+    static Map<String, Object> append(Append append) {
+        return Map.of(
+                "events",
+                append.events().stream().map(HttpBodies::event).toList(),
+                "condition",
+                condition(append.condition()),
+                "key",
+                append.key(),
+                "wantsMissed",
+                append.wantsMissed());
+    }
+
+    static Map<String, Object> group(Group group) {
+        return Map.of(
+                "shared",
+                condition(group.shared()),
+                "members",
+                group.members().stream().map(HttpBodies::append).toList());
+    }
+
+    static Map<String, Object> read(Read read) {
+        List<Map<String, Object>> queries =
+                read.selections().stream().map(HttpBodies::selection).toList();
+        if (read.consistency().equals(Consistency.ANY)) return Map.of("queries", queries, "consistency", "any");
+        if (read.consistency() instanceof Consistency.AtLeast(Position position))
+            return Map.of("queries", queries, "atLeast", position.value());
+        return Map.of("queries", queries);
+    }
+
+    static AppendResult toAppendResult(JsonNode answer) {
+        String message = answer.path("message").asText();
+        return switch (answer.path("error").asText()) {
+            case "" -> toCommitted(answer);
+            case "conflict" -> toConflict(answer);
+            case "refused" -> new AppendResult.Refused(message, Duration.ZERO);
+            case "unknown" -> new AppendResult.Unknown(message);
+            case "invalid" ->
+                new AppendResult.Invalid(
+                        AppendResult.Invalid.Kind.valueOf(
+                                answer.get("kind").asText().toUpperCase(Locale.ROOT)),
+                        answer.get("field").asText(),
+                        message);
+            default -> throw new IllegalStateException("none of the five answers: " + answer);
+        };
+    }
+
+    static AppendResult.Committed toCommitted(JsonNode answer) {
+        return new AppendResult.Committed(
+                position(answer, "first"),
+                position(answer, "last"),
+                answer.path("duplicate").asBoolean());
+    }
+
+    static ReadResult toReadResult(JsonNode answer) {
+        List<Matches> matches = answer.get("results")
+                .valueStream()
+                .map(found -> found.has("count")
+                        ? Matches.counted(found.get("count").asLong())
+                        : Matches.of(toEvents(found), found.get("truncated").asBoolean()))
+                .toList();
+        return new ReadResult(position(answer, "head"), matches);
+    }
+
+    static Position position(JsonNode object, String field) {
+        return Position.of(object.required(field).asLong());
+    }
+
+    private static AppendResult toConflict(JsonNode answer) {
+        if (answer.has("member"))
+            return new AppendResult.Conflict(
+                    new AppendResult.FailedMember(answer.get("member").asInt()));
+        JsonNode missed = answer.get("missed");
+        return new AppendResult.Conflict(
+                new AppendResult.BrokenClause(answer.get("clause").asInt(), position(answer, "position")),
+                missed == null
+                        ? null
+                        : new AppendResult.Missed(
+                                toEvents(missed),
+                                position(missed, "head"),
+                                missed.get("truncated").asBoolean()));
+    }
+
+    private static List<StoredEvent> toEvents(JsonNode holder) {
+        return holder.get("events").valueStream().map(HttpBodies::toEvent).toList();
+    }
+
+    private static StoredEvent toEvent(JsonNode json) {
+        Data data = json.has("dataBase64")
+                ? Data.wrap(Base64.getDecoder().decode(json.get("dataBase64").asText()))
+                : Data.of(json.get("data").asText());
+        var event = new Event(
+                json.get("type").asText(),
+                json.get("tags").valueStream().map(JsonNode::asText).toList(),
+                data,
+                json.has("id") ? UUID.fromString(json.get("id").asText()) : null,
+                json.path("metadata")
+                        .propertyStream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, entry -> entry.getValue().asText())));
+        return new StoredEvent(
+                position(json, "position"),
+                Instant.parse(json.get("timestamp").asText()).toEpochMilli(),
+                event);
+    }
+
+    private static Map<String, Object> event(Event event) {
+        var json = new HashMap<String, Object>(Map.of(
+                "type",
+                event.type(),
+                "tags",
+                event.tags(),
+                "data",
+                event.data().asText(),
+                "metadata",
+                event.metadata()));
+        if (event.id() != null) json.put("id", event.id().toString());
+        return json;
+    }
+
+    private static List<Map<String, Object>> condition(Condition condition) {
+        return condition.clauses().stream()
+                .map(clause -> Map.<String, Object>of(
+                        "query", query(clause.query()), "after", clause.after().value(), "tolerate", clause.tolerate()))
+                .toList();
+    }
+
+    private static Map<String, Object> selection(Selection selection) {
+        var json = new HashMap<String, Object>(Map.of(
+                "query", query(selection.query()), "after", selection.after().value()));
+        if (!selection.before().equals(Position.END))
+            json.put("before", selection.before().value());
+        if (selection.limit() != Selection.NO_LIMIT) json.put("limit", selection.limit());
+        if (selection.mode() != Selection.Mode.FORWARDS)
+            json.put(selection.mode() == Selection.Mode.COUNT ? "count" : "backwards", true);
+        return json;
+    }
+
+    private static Map<String, Object> query(Query query) {
+        return Map.of(
+                "items",
+                query.items().stream()
+                        .map(item -> Map.of("types", item.types(), "tags", item.tags()))
+                        .toList());
+    }
+}

@@ -1,0 +1,214 @@
+package io.kestrel.lab.torture.load;
+
+import io.kestrel.client.NodeHandle;
+import io.kestrel.client.Subscription;
+import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.lab.check.Promise;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All the clients of one run. Each errand has a virtual thread, and starts on time whether or not others are stuck. */
+public final class Workload implements AutoCloseable {
+    /** Beyond this many errands a second, more varied ones would only conflict; the rest are plain purchases. */
+    private static final int MOST_VARIED_RATE = 1_500;
+
+    private final HistoryWriter history;
+    private final Doors doors;
+    private final Calls calls;
+    private final Vocabulary words = new Vocabulary();
+    private final Readers readers;
+    private final Buyers buyers;
+    /** For the harness's own thread only. */
+    private final Dice dice;
+
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final List<Subscription> neverRead = new ArrayList<>();
+    private final AtomicInteger errandsUnderWay = new AtomicInteger();
+    private final AtomicInteger subscribersUnderWay = new AtomicInteger();
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private volatile boolean running = true;
+
+    public Workload(List<Target> targets, int rate, HistoryWriter history, Dice dice) {
+        this.history = history;
+        this.dice = dice;
+        doors = new Doors(targets, Math.clamp(rate / 15_000, 2, 8));
+        calls = new Calls(doors, history);
+        readers = new Readers(doors, calls, words);
+        buyers = new Buyers(doors, calls, words, readers);
+    }
+
+    /** @param rate appending errands a second */
+    public void start(int rate, long earlierEvents) {
+        int varied = Math.min(rate, MOST_VARIED_RATE);
+        pace(varied, buyers::anyErrand);
+        pace(varied / 2, readers::anyErrand);
+        if (rate > varied) pace(rate - varied, buyers::buyAFreeSeat);
+        Dice stormDice = dice.split();
+        spawn(errandsUnderWay, () -> raiseStorms(Math.clamp(rate / 4, 20, 2_000), stormDice));
+
+        int nodes = doors.nodes().size();
+        for (int i = 0; i < 2 * nodes + 2; i++) {
+            Query query = i < 2 ? Query.ALL : words.anyQuery(dice);
+            var subscriber =
+                    new Subscriber(doors, history, query, Position.of(earlierEvents), i % 3 == 0, dice.split());
+            subscribers.add(subscriber);
+            spawn(subscribersUnderWay, subscriber::run);
+        }
+        for (String node : doors.nodes())
+            neverRead.add(doors.to(node, dice).handle().subscribe(Query.ALL, Position.START));
+    }
+
+    public void add(Target target) {
+        doors.add(target);
+    }
+
+    public void remove(String node) {
+        doors.remove(node);
+    }
+
+    public List<String> nodes() {
+        return doors.nodes();
+    }
+
+    public long commits() {
+        return calls.commits();
+    }
+
+    /** For membership changes and other things that are no part of the history. */
+    public NodeHandle handle(String node) {
+        return doors.to(node, new Dice(0)).handle();
+    }
+
+    /** Whether a new append through this node is acknowledged. If it is not, it is settled in the background. */
+    public boolean commitsThrough(String node) {
+        Dice own = dice.split();
+        var exchange = new Exchange(words.append(own, List.of(words.anyEvent(own))));
+        boolean committed = calls.attempt(exchange, doors.to(node, own), Calls.TIMEOUT);
+        spawn(errandsUnderWay, () -> {
+            calls.settle(exchange, own);
+            calls.record(exchange);
+        });
+        return committed;
+    }
+
+    /** The head of a fresh read from this node, if it answers. */
+    public Optional<Position> freshHead(String node) {
+        return calls.read(doors.to(node, dice), Read.of(Selection.latest(Query.ALL)))
+                .map(ReadResult::head);
+    }
+
+    /** Starts nothing new, and gives all that is under way this long to get a final answer. */
+    public void settle(Duration limit) {
+        running = false;
+        boolean settled = Patience.within(limit, () -> errandsUnderWay.get() == 0);
+        history.observe(
+                Promise.EVERY_CALL_SETTLES,
+                settled,
+                errandsUnderWay + " errands had not ended " + limit.toSeconds() + " s after the load");
+        calls.giveUp();
+        Patience.within(limit, () -> errandsUnderWay.get() == 0);
+        calls.recordRemembered();
+    }
+
+    public void awaitSubscribers(Duration limit) {
+        long end = calls.highestSeen();
+        Patience.within(limit, () -> subscribers.stream().allMatch(subscriber -> subscriber.through() >= end));
+        for (Subscriber subscriber : subscribers) {
+            history.observe(
+                    Promise.SUBSCRIBERS_KEEP_UP,
+                    subscriber.through() >= end,
+                    "a subscriber stayed at " + subscriber.through() + " of " + end);
+            subscriber.stop();
+        }
+        neverRead.forEach(Subscription::close);
+        Patience.within(limit, () -> subscribersUnderWay.get() == 0);
+    }
+
+    /** Records the first log that can be read as the one to judge by, and a digest of each node's. */
+    public void recordLogs(Duration limit) {
+        boolean haveReference = false;
+        for (String node : doors.nodes()) {
+            var log = new LogReader(doors.to(node, dice), haveReference ? _ -> {} : history::record);
+            boolean whole = log.readToFreshHead(limit);
+            history.observe(
+                    Promise.LOGS_ARE_IDENTICAL, whole, node + " did not serve its whole log: " + log.lastFailure());
+            if (whole) history.record(log.copy());
+            haveReference |= log.copy().events() > 0;
+        }
+    }
+
+    /** Throws if the harness itself went wrong, since the history would then have holes. */
+    @Override
+    public void close() {
+        running = false;
+        calls.giveUp();
+        subscribers.forEach(Subscriber::stop);
+        doors.close();
+        if (failure.get() != null) throw new IllegalStateException("a client of the run failed", failure.get());
+    }
+
+    private void pace(int perSecond, Consumer<Dice> errand) {
+        Dice source = dice.split();
+        // Enough for every errand to sit out a timeout, yet a bound while nothing is answered.
+        var room = new Semaphore(Math.clamp(3L * perSecond, 100, 50_000));
+        errandsUnderWay.incrementAndGet();
+        Thread.ofPlatform().daemon().name("pacer").start(() -> {
+            long started = 0;
+            for (long origin = System.nanoTime(); running; LockSupport.parkNanos(500_000)) {
+                long due = (System.nanoTime() - origin) / 1_000 * perSecond / 1_000_000;
+                for (; started < due; started++) {
+                    if (!room.tryAcquire()) continue;
+                    Dice own = source.split();
+                    spawn(errandsUnderWay, () -> {
+                        errand.accept(own);
+                        room.release();
+                    });
+                }
+            }
+            errandsUnderWay.decrementAndGet();
+        });
+    }
+
+    private void raiseStorms(int crowd, Dice own) {
+        while (!Patience.within(Duration.ofSeconds(own.between(2, 10)), () -> !running)) {
+            String code = words.unique("storm:");
+            boolean tolerant = own.percent(50);
+            int limit = tolerant ? crowd / 3 : 10;
+            for (int i = 0; i < crowd; i++) {
+                Dice buyer = own.split();
+                spawn(
+                        errandsUnderWay,
+                        () -> history.observe(
+                                Promise.EVERY_CALL_SETTLES,
+                                buyers.joinAStorm(code, limit, tolerant, buyer),
+                                "a buyer of " + code + " starved"));
+            }
+        }
+    }
+
+    private void spawn(AtomicInteger underWay, Runnable task) {
+        underWay.incrementAndGet();
+        Thread.startVirtualThread(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                failure.compareAndSet(null, e);
+            } finally {
+                underWay.decrementAndGet();
+            }
+        });
+    }
+}

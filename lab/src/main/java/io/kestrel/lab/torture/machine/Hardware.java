@@ -1,0 +1,131 @@
+package io.kestrel.lab.torture.machine;
+
+import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.index.IndexOptions;
+import io.kestrel.lab.torture.disk.DiskHealth;
+import io.kestrel.lab.torture.disk.FaultyDisk;
+import io.kestrel.lab.torture.machine.Controls.Ailment;
+import io.kestrel.log.LogOptions;
+import io.kestrel.node.NodeConfig;
+import io.kestrel.node.NodeSize;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Lives in the node's process, and gives it a disk and a clock that obey the machine's {@link Controls}. */
+public final class Hardware implements DiskHealth, InstantSource {
+    static final String FOLDER_PROPERTY = "kestrel.torture.machine";
+    static final String LIGHT_LOAD_PROPERTY = "kestrel.torture.light";
+    static final String UNDO_FOLDER = "unsynced";
+    private static final long POLL_NANOS = 10_000_000;
+    private static final long USUAL_SYNC_NANOS = 1_000_000;
+
+    private final Path folder;
+    private final AtomicBoolean syncHasFailed = new AtomicBoolean();
+    private volatile Controls controls;
+
+    private Hardware(Path folder) throws IOException {
+        this.folder = folder;
+        controls = Controls.readFrom(folder);
+    }
+
+    public static Hardware ofThisProcess() throws IOException {
+        var hardware = new Hardware(Path.of(System.getProperty(FOLDER_PROPERTY)));
+        Thread.ofPlatform().daemon().name("hardware").start(hardware::followControls);
+        return hardware;
+    }
+
+    /** Puts a node on this hardware, with sizes so small that its load keeps crossing their boundaries. */
+    public NodeConfig fit(NodeConfig config) {
+        NodeSize usual = config.size();
+        NodeSize size = Boolean.getBoolean(LIGHT_LOAD_PROPERTY)
+                ? NodeSize.tiny()
+                        .withLog(LogOptions.tiny().withSegmentBytes(256 << 10))
+                        .withIndex(IndexOptions.TINY.withMemoryBytes(2 << 20))
+                        .withRecentBytes(64 << 10)
+                : usual.withLog(usual.log().withSegmentBytes(16 << 20));
+        ConsensusOptions given = config.consensus();
+        var mounted = new ConsensusOptions(
+                mount(given.directory()),
+                given.voters(),
+                given.rollbackTolerance(),
+                given.electionTimeout(),
+                given.diskStallLimit(),
+                given.checkpointInterval());
+        return config.withSize(size).withConsensus(mounted).withClock(this);
+    }
+
+    private Path mount(Path dataFolder) {
+        Path index = dataFolder.resolve("index");
+        try {
+            return new FaultyDisk(folder.resolve(UNDO_FOLDER), this, file -> file.startsWith(index)).wrap(dataFolder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Instant instant() {
+        return Instant.now().plusMillis(meets(Ailment.WRONG_CLOCK) ? controls.clockOffsetMillis() : 0);
+    }
+
+    @Override
+    public boolean isFull() {
+        return meets(Ailment.FULL);
+    }
+
+    @Override
+    public void beforeWrite(boolean needsSpace) throws IOException {
+        sitOutStall();
+        if (needsSpace && isFull()) throw new IOException("No space left on device");
+    }
+
+    @Override
+    public void beforeSync() throws IOException {
+        long extraNanos = meets(Ailment.SLOW) ? TimeUnit.MILLISECONDS.toNanos(controls.syncMillis()) : 0;
+        pause(extraNanos + ThreadLocalRandom.current().nextLong(2 * USUAL_SYNC_NANOS));
+        sitOutStall();
+        if (meets(Ailment.FAILING_SYNC) && !syncHasFailed.getAndSet(true)) throw new IOException("Input/output error");
+    }
+
+    private void sitOutStall() {
+        while (meets(Ailment.STALLED)) pause(POLL_NANOS);
+    }
+
+    private boolean meets(Ailment ailment) {
+        if (!controls.ailments().contains(ailment)) return false;
+        try {
+            if (!Files.exists(ailment.markerIn(folder))) Files.writeString(ailment.markerIn(folder), "");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return true;
+    }
+
+    private void followControls() {
+        while (true) {
+            pause(POLL_NANOS);
+            try {
+                controls = Controls.readFrom(folder);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /** Sleeps rather than parks: on the node's own threads, parking would swallow a wake-up meant for the node. */
+    private static void pause(long nanos) {
+        try {
+            Thread.sleep(Duration.ofNanos(nanos));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

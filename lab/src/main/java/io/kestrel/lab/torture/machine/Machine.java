@@ -1,0 +1,216 @@
+package io.kestrel.lab.torture.machine;
+
+import io.kestrel.lab.check.Fact;
+import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.lab.check.Promise;
+import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.lab.torture.disk.PowerCut;
+import io.kestrel.lab.torture.load.Patience;
+import io.kestrel.lab.torture.machine.Controls.Ailment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/** A node with its disk and clock. It records when the node ran. Each action does nothing if it has been done already. */
+public final class Machine {
+    private static final long RUNNING = -1;
+
+    private final LocalNode node;
+    private final HistoryWriter history;
+    private final Path folder;
+    private final Path oldDisk;
+    private Controls controls = Controls.SOUND;
+    private long stoppedSince = RUNNING;
+    private boolean mayStopByItself;
+
+    public Machine(LocalNode node, HistoryWriter history) {
+        this.node = node;
+        this.history = history;
+        folder = folderOf(node.spec());
+        oldDisk = folder.resolve("old-disk");
+    }
+
+    /** Makes a node that has not started yet run on {@link Hardware}, provided that its main class mounts it. */
+    public static NodeSpec install(NodeSpec spec, boolean lightLoad) {
+        write(Controls.SOUND, folderOf(spec));
+        return spec.plusJvmFlags(
+                "-D" + Hardware.FOLDER_PROPERTY + "=" + folderOf(spec),
+                "-D" + Hardware.LIGHT_LOAD_PROPERTY + "=" + lightLoad);
+    }
+
+    public LocalNode node() {
+        return node;
+    }
+
+    public String id() {
+        return node.id();
+    }
+
+    /** As the {@link io.kestrel.lab.net.FaultyNetwork} knows it. */
+    public int place() {
+        return node.spec().number() - 1;
+    }
+
+    public boolean isRunning() {
+        return node.isAlive() && !node.isPaused();
+    }
+
+    public void start() {
+        noticeCrash();
+        if (node.isAlive()) return;
+        history.record(new Fact.Started(id(), history.now()));
+        // A node may fairly decline to start while it cannot write, and a failing sync has yet to strike it.
+        mayStopByItself = has(Ailment.FULL) || has(Ailment.FAILING_SYNC);
+        node.start();
+        noteRunning();
+    }
+
+    /** These say whether there was a process to act on. */
+    public boolean kill() {
+        return end(node::kill);
+    }
+
+    public boolean stopPolitely() {
+        return end(node::stop);
+    }
+
+    public boolean freeze() {
+        if (!isRunning()) return false;
+        noteStopped();
+        node.pause();
+        return true;
+    }
+
+    public void thaw() {
+        if (!node.isPaused()) return;
+        node.resume();
+        noteRunning();
+    }
+
+    /** Kills the node and drops what it had not synced. Returns how many changes that was. */
+    public int cutPower(PowerCut.Survivors survivors, RandomGenerator random) {
+        kill();
+        try {
+            return PowerCut.apply(folder.resolve(Hardware.UNDO_FOLDER), survivors, random);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public void wipe() {
+        kill();
+        node.wipe();
+        Folders.delete(folder.resolve(Hardware.UNDO_FOLDER));
+    }
+
+    /** Leaves the node with an empty disk, and keeps the full one as evidence. */
+    public void setDiskAside() {
+        kill();
+        try {
+            Files.move(node.dataDir(), folder.resolve("last-disk"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        wipe();
+    }
+
+    public boolean hasOldDisk() {
+        return Files.exists(oldDisk);
+    }
+
+    /** As a snapshot of a virtual machine would, without the node's knowing. */
+    public void copyDisk() {
+        if (!Files.exists(node.dataDir())) return;
+        boolean frozenForThis = freeze();
+        Patience.pause(Duration.ofMillis(100));
+        Folders.copy(node.dataDir(), oldDisk);
+        if (frozenForThis) thaw();
+    }
+
+    public void rollBack() {
+        wipe();
+        if (hasOldDisk()) Folders.copy(oldDisk, node.dataDir());
+    }
+
+    public void afflict(Ailment ailment, UnaryOperator<Controls> settings) {
+        try {
+            if (!has(ailment)) Files.deleteIfExists(ailment.markerIn(folder));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (ailment == Ailment.FAILING_SYNC) mayStopByItself = true;
+        controls = settings.apply(controls.with(ailment));
+        write(controls, folder);
+    }
+
+    public void cure(Ailment ailment) {
+        controls = controls.without(ailment);
+        write(controls, folder);
+    }
+
+    public boolean has(Ailment ailment) {
+        return controls.ailments().contains(ailment);
+    }
+
+    /** Whether the node ran into the ailment since it was last afflicted with it. */
+    public boolean met(Ailment ailment) {
+        return Files.exists(ailment.markerIn(folder));
+    }
+
+    public void noteReady() {
+        if (!has(Ailment.FAILING_SYNC)) mayStopByItself = false;
+    }
+
+    /** Ends its part in the history. */
+    public void retire() {
+        kill();
+        noteRunning();
+    }
+
+    @Override
+    public String toString() {
+        return id();
+    }
+
+    private boolean end(Runnable how) {
+        noticeCrash();
+        if (!node.isAlive()) return false;
+        history.observe(Promise.NO_CRASHES, true, id() + " ran until it was stopped");
+        noteStopped();
+        how.run();
+        return true;
+    }
+
+    private void noticeCrash() {
+        if (!node.endedByItself() || mayStopByItself) return;
+        history.observe(Promise.NO_CRASHES, false, id() + " stopped by itself. " + node.describe());
+        mayStopByItself = true;
+    }
+
+    private void noteStopped() {
+        if (stoppedSince == RUNNING) stoppedSince = history.now();
+    }
+
+    private void noteRunning() {
+        if (stoppedSince != RUNNING) history.record(new Fact.Stopped(id(), stoppedSince, history.now()));
+        stoppedSince = RUNNING;
+    }
+
+    private static Path folderOf(NodeSpec spec) {
+        return spec.dataDir().resolveSibling("machines").resolve(spec.id());
+    }
+
+    private static void write(Controls controls, Path folder) {
+        try {
+            controls.writeTo(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
