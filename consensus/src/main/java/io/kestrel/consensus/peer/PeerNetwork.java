@@ -1,16 +1,39 @@
 package io.kestrel.consensus.peer;
 
+import static io.kestrel.model.Invariants.check;
 import io.kestrel.model.Member;
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 
-/** A node's third port, and its calls to those of others. */
-@SuppressWarnings("DoNotCallSuggester")
+/** A node's third port, and its calls to those of others. Connections are made when first needed, and again after they fail. */
 public final class PeerNetwork implements AutoCloseable {
     /** Services below this number belong to consensus. The highest is 255. */
     public static final int FIRST_NODE_SERVICE = 16;
+
+    public static final int MAX_MESSAGE_BYTES = 96 << 20;
+
+    static final Duration TICK = Duration.ofMillis(25);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+    private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
+    private static final int MAX_INCOMING = 4096;
 
     /** Each lane to a peer is a connection of its own, so that no lane queues behind another. */
     public enum Lane {
@@ -29,32 +52,216 @@ public final class PeerNetwork implements AutoCloseable {
         CompletableFuture<byte[]> handle(byte[] request);
     }
 
-    /** @throws StartupException if the port is taken */
-    @SuppressWarnings("DoNotCallSuggester")
-    public static PeerNetwork open(PeerOptions options) {
-        throw new UnsupportedOperationException("not built yet");
+    /** A connection shows the history that this node had when it was made, so a new history needs new connections. */
+    private record Route(String address, Lane lane, @Nullable UUID history) {}
+
+    private final PeerOptions options;
+    private final ServerSocket listener;
+    private final InetAddress host;
+    private final Thread acceptor;
+    private final Map<Integer, Incoming.Service> services = new ConcurrentHashMap<>();
+    private final Map<Route, Outgoing> outgoing = new ConcurrentHashMap<>();
+    private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
+    private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
+    private volatile @Nullable UUID history;
+    private volatile Consumer<String> onControlLaneClosed = id -> {};
+    private volatile boolean closed;
+
+    private PeerNetwork(PeerOptions options, ServerSocket listener, InetAddress host) {
+        this.options = options;
+        this.listener = listener;
+        this.host = host;
+        acceptor = thread("acceptor").unstarted(this::accept);
     }
 
-    public void serve(int service, Handler handler) {}
+    /** @throws StartupException if the port is taken */
+    public static PeerNetwork open(PeerOptions options) {
+        try {
+            InetSocketAddress address = Sockets.resolve(options.listenAddress());
+            PeerNetwork network = new PeerNetwork(options, listen(options.sockets(), address), address.getAddress());
+            network.acceptor.start();
+            network.thread("timer").start(network::keepTime);
+            return network;
+        } catch (IOException | IllegalArgumentException e) {
+            throw new StartupException(
+                    "Cannot listen for peers on %s: %s. Stop the program that uses that port, or choose another with --peer."
+                            .formatted(options.listenAddress(), e.getMessage()),
+                    e);
+        }
+    }
+
+    private static ServerSocket listen(Sockets sockets, InetSocketAddress address) throws IOException {
+        ServerSocket listener = sockets.newListener();
+        try {
+            listener.setReuseAddress(true);
+            listener.bind(address, 1024);
+            return listener;
+        } catch (IOException e) {
+            listener.close();
+            throw e;
+        }
+    }
+
+    public Member self() {
+        return options.self();
+    }
+
+    public String cluster() {
+        return options.cluster();
+    }
+
+    /** Replaces any earlier handler of this service. */
+    public void serve(int service, Handler handler) {
+        services.put(requireService(service), new Incoming.Service(handler, false));
+    }
+
+    /** Like {@link #serve}, but only for peers that have shown this node's own history id. */
+    public void serveWithinHistory(int service, Handler handler) {
+        check(history != null, "service %s needs a history", service);
+        services.put(requireService(service), new Incoming.Service(handler, true));
+    }
+
+    public void stopServing(int service) {
+        services.remove(service);
+    }
 
     /** Never blocks. Fails only with {@link PeerCallException}. The request must not be changed afterwards. */
     public CompletableFuture<byte[]> call(String peerAddress, int service, byte[] request, Duration timeout) {
         return call(peerAddress, Lane.CALLS, service, request, timeout);
     }
 
-    public CompletableFuture<byte[]> call(
-            String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
-        throw new UnsupportedOperationException("not built yet");
+    public CompletableFuture<byte[]> call(String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
+        if (request.length > MAX_MESSAGE_BYTES) return neverSent("a message of " + request.length + " bytes is too large");
+        Route route = new Route(peerAddress, lane, history);
+        Outgoing connection = outgoing.get(route);
+        try {
+            if (connection == null || connection.isSpent()) {
+                connection = outgoing.compute(route, (_, known) -> known == null || known.isSpent() ? connect(route) : known);
+            }
+        } catch (UncheckedIOException e) {
+            return neverSent("cannot open a socket: " + e.getMessage());
+        }
+        if (closed) connection.close("this node is stopping");
+        return connection.call(requireService(service), request, timeout);
     }
 
     /** From now on, talks only to nodes of this history and to those that have none yet. Consensus calls it on voters. */
-    public void setHistory(UUID history) {}
-
-    /** What the node at this address said of itself when last connected. */
-    public @Nullable Member memberAt(String peerAddress) {
-        return null;
+    public void setHistory(UUID history) {
+        this.history = history;
+        for (Incoming connection : incoming) {
+            Hello peer = connection.peer();
+            if (peer != null && objectionTo(peer) != null) connection.link.close();
+        }
     }
 
+    /** What the node at this address said of itself when this one last connected to it. */
+    public @Nullable Member memberAt(String peerAddress) {
+        Hello hello = heardAt.get(peerAddress);
+        return hello == null ? null : hello.member();
+    }
+
+    /** The history that the node at this address last showed, even if it was refused for it. */
+    public @Nullable UUID historyAt(String peerAddress) {
+        Hello hello = heardAt.get(peerAddress);
+        return hello == null ? null : hello.history();
+    }
+
+    /** Hears the id of a peer whose control connection ends: the first sign that its process has died. */
+    public void onControlLaneClosed(Consumer<String> observer) {
+        onControlLaneClosed = observer;
+    }
+
+    private Outgoing connect(Route route) {
+        try {
+            Outgoing connection = new Outgoing(route.address, options);
+            Hello own = new Hello(options.cluster(), route.history, options.self(), route.lane);
+            thread(route.lane + "-to-" + route.address).start(() -> connection.run(host, own, peer -> {
+                if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
+                else heardAt.remove(route.address);
+                return objectionTo(peer);
+            }));
+            return connection;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private @Nullable String objectionTo(Hello peer) {
+        return peer.objection(options.cluster(), history);
+    }
+
+    private void accept() {
+        while (!closed) {
+            try {
+                Socket socket = listener.accept();
+                if (incoming.size() >= MAX_INCOMING) {
+                    socket.close();
+                    continue;
+                }
+                Incoming connection = new Incoming(socket, options, services);
+                incoming.add(connection);
+                thread("from-" + socket.getPort()).start(() -> serve(connection));
+            } catch (IOException e) {
+                if (closed) return;
+                LOG.warn("Cannot accept a peer's connection: {}", e.getMessage());
+                LockSupport.parkNanos(TICK.toNanos());
+            }
+        }
+    }
+
+    private void serve(Incoming connection) {
+        try {
+            connection.run(new Hello(options.cluster(), history, options.self(), Lane.CALLS), this::objectionTo);
+        } catch (IOException e) {
+            LOG.debug("A peer's connection ended: {}", e.getMessage());
+        } finally {
+            connection.link.close();
+            incoming.remove(connection);
+        }
+        Hello peer = connection.peer();
+        if (peer != null && peer.lane() == Lane.CONTROL && peer.history() != null && objectionTo(peer) == null) {
+            onControlLaneClosed.accept(peer.member().id());
+        }
+    }
+
+    private void keepTime() {
+        while (!closed) {
+            LockSupport.parkNanos(TICK.toNanos());
+            long now = System.nanoTime();
+            incoming.forEach(connection -> connection.link.tick());
+            outgoing.forEach((route, connection) -> {
+                connection.tick(now);
+                if (connection.unusedFor(IDLE_LIMIT) && outgoing.remove(route, connection)) connection.close("idle");
+            });
+        }
+    }
+
+    /** The port is free again when this returns. */
     @Override
-    public void close() {}
+    public void close() {
+        closed = true;
+        try {
+            listener.close();
+            acceptor.join();
+        } catch (IOException e) {
+            LOG.warn("Cannot close the peer port: {}", e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        incoming.forEach(connection -> connection.link.close());
+        outgoing.values().forEach(connection -> connection.close("this node is stopping"));
+    }
+
+    private Thread.Builder thread(String job) {
+        return Thread.ofPlatform().daemon().name(options.self().id() + "-peer-" + job.toLowerCase(Locale.ROOT));
+    }
+
+    private static int requireService(int service) {
+        check(service >= 0 && service <= 255, "no such service: %s", service);
+        return service;
+    }
+
+    private static CompletableFuture<byte[]> neverSent(String reason) {
+        return CompletableFuture.failedFuture(new PeerCallException(reason, false));
+    }
 }

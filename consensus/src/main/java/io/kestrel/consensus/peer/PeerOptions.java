@@ -2,24 +2,28 @@ package io.kestrel.consensus.peer;
 
 import io.kestrel.model.Member;
 import java.time.Duration;
-
 /**
  * @param self this node as its peers should know it; its peer address is the advertised one
  * @param listenAddress {@code host:port}. Outgoing connections leave from this host too, unless it is a wildcard.
  * @param maxQueuedBytes how much may wait to be sent on one connection; a single larger message is let through alone
- * @param silenceLimit how long a connection may say nothing, even to a ping, before it is dropped
+ * @param silenceLimit how long a connection may say nothing before it is dropped. The same on every node, since each
+ *     sends its pings four times as often.
  */
 public record PeerOptions(
-        String cluster, Member self, String listenAddress, int maxQueuedBytes, Duration silenceLimit) {
+        String cluster, Member self, String listenAddress, int maxQueuedBytes, Duration silenceLimit, Sockets sockets) {
     public static PeerOptions of(String cluster, Member self, String listenAddress) {
-        return new PeerOptions(cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2));
+        return new PeerOptions(cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN);
     }
 
     public PeerOptions withMaxQueuedBytes(int bytes) {
-        return new PeerOptions(cluster, self, listenAddress, bytes, silenceLimit);
+        return new PeerOptions(cluster, self, listenAddress, bytes, silenceLimit, sockets);
     }
 
     public PeerOptions withSilenceLimit(Duration limit) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, limit);
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, limit, sockets);
+    }
+
+    public PeerOptions withSockets(Sockets source) {
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, source);
     }
 }

@@ -1,0 +1,88 @@
+package io.kestrel.consensus.peer;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.io.EOFException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.ProtocolException;
+import java.util.zip.CRC32C;
+
+/**
+ * One message on a connection. The header has a checksum of its own, so a damaged length is never believed.
+ *
+ * <pre>payload length (4) | type (1) | service (1) | call (8) | payload CRC-32C (4) | header CRC-32C (4) | payload</pre>
+ */
+record Frame(Type type, int service, long call, byte[] payload) {
+    static final int HEADER_BYTES = 22;
+    static final Frame PING = new Frame(Type.PING, 0, 0, new byte[0]);
+
+    private static final int CHECKED_HEADER_BYTES = HEADER_BYTES - Integer.BYTES;
+    private static final Type[] TYPES = Type.values();
+
+    enum Type {
+        HELLO,
+        PING,
+        REQUEST,
+        REPLY,
+        /** No handler saw the request. */
+        REFUSED,
+        /** The handler failed, perhaps after acting. */
+        FAILED
+    }
+
+    static Frame explaining(Type type, long call, String reason) {
+        return new Frame(type, 0, call, reason.getBytes(StandardCharsets.UTF_8));
+    }
+
+    int sizeBytes() {
+        return HEADER_BYTES + payload.length;
+    }
+
+    void writeTo(OutputStream out) throws IOException {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(payload.length)
+                .put((byte) type.ordinal())
+                .put((byte) service)
+                .putLong(call)
+                .putInt(checksum(payload, payload.length));
+        header.putInt(checksum(header.array(), CHECKED_HEADER_BYTES));
+        out.write(header.array());
+        out.write(payload);
+    }
+
+    /** @param onProgress runs whenever bytes arrive, so that a long frame on a slow link is not taken for silence */
+    static Frame readFrom(InputStream in, int maxPayloadBytes, Runnable onProgress) throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(readFully(in, HEADER_BYTES, onProgress));
+        if (header.getInt(CHECKED_HEADER_BYTES) != checksum(header.array(), CHECKED_HEADER_BYTES)) {
+            throw new ProtocolException("a frame's header is damaged");
+        }
+        int length = header.getInt();
+        int type = header.get();
+        if (length < 0 || length > maxPayloadBytes || type < 0 || type >= TYPES.length) {
+            throw new ProtocolException("no frame has type " + type + " and length " + length);
+        }
+        Frame frame = new Frame(
+                TYPES[type], Byte.toUnsignedInt(header.get()), header.getLong(), readFully(in, length, onProgress));
+        if (header.getInt() != checksum(frame.payload, length)) throw new ProtocolException("a frame is damaged");
+        return frame;
+    }
+
+    private static byte[] readFully(InputStream in, int length, Runnable onProgress) throws IOException {
+        byte[] bytes = new byte[length];
+        for (int filled = 0; filled < length; ) {
+            int read = in.read(bytes, filled, length - filled);
+            if (read < 0) throw new EOFException("the peer closed the connection");
+            filled += read;
+            onProgress.run();
+        }
+        return bytes;
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

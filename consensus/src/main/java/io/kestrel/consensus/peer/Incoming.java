@@ -1,0 +1,69 @@
+package io.kestrel.consensus.peer;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import java.net.ProtocolException;
+import java.net.Socket;
+
+/** A connection that a peer made. Its requests go to their handlers in order, on its reading thread. */
+final class Incoming {
+    /** @param needsHistory whether it is kept from peers that have not shown this node's history id */
+    record Service(PeerNetwork.Handler handler, boolean needsHistory) {}
+
+    final Link link;
+    private final Map<Integer, Service> services;
+    private volatile @Nullable Hello peer;
+
+    Incoming(Socket socket, PeerOptions options, Map<Integer, Service> services) {
+        link = new Link(socket, options);
+        this.services = services;
+    }
+
+    /** Null until the peer has introduced itself. */
+    @Nullable
+    Hello peer() {
+        return peer;
+    }
+
+    /** @param vetting says why the peer is not acceptable, or returns null */
+    void run(Hello own, Function<Hello, @Nullable String> vetting) throws IOException {
+        Hello hello = link.exchange(own);
+        peer = hello;
+        String objection = vetting.apply(hello);
+        if (objection != null) throw new ProtocolException(objection);
+        link.run(frame -> receive(frame, hello.history() != null));
+    }
+
+    private void receive(Frame request, boolean peerHasHistory) throws IOException {
+        if (request.type() != Frame.Type.REQUEST) throw new ProtocolException("unexpected " + request.type());
+        long call = request.call();
+        Service service = services.get(request.service());
+        if (service == null || (service.needsHistory && !peerHasHistory)) {
+            send(Frame.explaining(Frame.Type.REFUSED, call, "service " + request.service() + " is not running"));
+            return;
+        }
+        try {
+            service.handler.handle(request.payload()).whenComplete((reply, failure) -> {
+                if (failure != null) fail(call, failure);
+                else if (reply.length > PeerNetwork.MAX_MESSAGE_BYTES) fail(call, new IOException("the answer is too large"));
+                else send(new Frame(Frame.Type.REPLY, 0, call, reply));
+            });
+        } catch (RuntimeException e) {
+            fail(call, e);
+        }
+    }
+
+    private void fail(long call, Throwable failure) {
+        Throwable cause = failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        send(Frame.explaining(Frame.Type.FAILED, call, Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
+    }
+
+    private void send(Frame frame) {
+        // A peer that asks for more than it reads is cut off, which fails its calls at once.
+        if (!link.outbox.offer(frame)) link.close();
+    }
+}

@@ -1,0 +1,90 @@
+package io.kestrel.consensus.peer;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Socket;
+
+/**
+ * One socket, with a thread that reads and one that writes. Senders never wait, and frames that queue up while the writer
+ * is busy leave in one system call.
+ */
+final class Link {
+    private static final int BUFFER_BYTES = 32 << 10;
+
+    interface Receiver {
+        void receive(Frame frame) throws IOException;
+    }
+
+    final Outbox outbox;
+    private final Socket socket;
+    private final long silenceLimitTicks;
+    // Time is counted in ticks that this process was awake for, so that its own pause is not blamed on the peer.
+    private final AtomicLong silentTicks = new AtomicLong();
+    private final AtomicLong idleTicks = new AtomicLong();
+    private volatile boolean receiving;
+
+    Link(Socket socket, PeerOptions options) {
+        this.socket = socket;
+        outbox = new Outbox(options.maxQueuedBytes());
+        silenceLimitTicks = Math.max(4, options.silenceLimit().dividedBy(PeerNetwork.TICK));
+    }
+
+    /** Both sides speak first, so that each can tell its operator what is wrong with the other. */
+    Hello exchange(Hello own) throws IOException {
+        socket.setTcpNoDelay(true);
+        OutputStream out = new BufferedOutputStream(socket.getOutputStream(), 512);
+        own.toFrame().writeTo(out);
+        out.flush();
+        return Hello.readFrom(socket.getInputStream());
+    }
+
+    /** Reads on the calling thread until the link fails, which is the only way out. */
+    void run(Receiver receiver) throws IOException {
+        Thread.ofPlatform().daemon().name(Thread.currentThread().getName() + "-writer").start(this::write);
+        InputStream in = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);
+        Runnable heard = () -> silentTicks.lazySet(0);
+        while (true) {
+            Frame frame = Frame.readFrom(in, PeerNetwork.MAX_MESSAGE_BYTES, heard);
+            if (frame.type() == Frame.Type.PING) continue;
+            receiving = true;
+            receiver.receive(frame);
+            receiving = false;
+        }
+    }
+
+    private void write() {
+        try {
+            OutputStream out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
+            for (Frame frame; (frame = outbox.take(true)) != null; out.flush()) {
+                do frame.writeTo(out);
+                while ((frame = outbox.take(false)) != null);
+                idleTicks.lazySet(0);
+            }
+        } catch (IOException e) {
+            // The reader fails next, and reports it.
+        } finally {
+            close();
+        }
+    }
+
+    void tick() {
+        if (!receiving && silentTicks.incrementAndGet() > silenceLimitTicks) close();
+        if (idleTicks.incrementAndGet() > silenceLimitTicks / 4) {
+            idleTicks.set(0);
+            outbox.offer(Frame.PING);
+        }
+    }
+
+    void close() {
+        outbox.close();
+        try {
+            socket.close();
+        } catch (IOException e) {
+            // There is nothing more to be done with this socket.
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.kestrel.consensus.rejoin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+/**
+ * One node's candidacy and leadership in one term: rules 2 and 3. Raft counts plain majorities, so a reply that could
+ * tip it into a decision is held here until the decision is also right under the stricter {@link Quorum}.
+ *
+ * <p>Each method returns the replies that may now reach Raft.
+ *
+ * @param <R> a reply
+ */
+public final class Campaign<R> {
+    /** A vote is tallied as a promise through this index, which no entry has. */
+    private static final long VOTE = 0;
+
+    private static final long NOTHING = -1;
+
+    /** What one node has promised. A promise stays counted whatever becomes of the process that made it. */
+    private static final class Promises {
+        long trustedThrough = NOTHING;
+        long doubtfulThrough = NOTHING;
+        Standing doubt = Standing.UNCONFIRMED;
+
+        void add(Standing standing, long index) {
+            if (standing.trusted()) trustedThrough = Math.max(trustedThrough, index);
+            else doubtfulThrough = Math.max(doubtfulThrough, index);
+            if (standing == Standing.LOST_DATA) doubt = standing;
+        }
+
+        @Nullable
+        Standing through(long index) {
+            return trustedThrough >= index ? Standing.CONFIRMED : doubtfulThrough >= index ? doubt : null;
+        }
+    }
+
+    private record Held<R>(R reply, long index, long sinceNanos) {}
+
+    private final String self;
+    private final long term;
+    private final Quorum quorum;
+    private final Map<String, Long> roster;
+    private final Map<String, Promises> promises = new HashMap<>();
+    private final List<Held<R>> held = new ArrayList<>();
+    private Standing ownStanding;
+    private long flushedThrough = NOTHING;
+    private long settledThrough = NOTHING;
+
+    /**
+     * Must be made before the first request for a vote leaves.
+     *
+     * @param knownBoots the last boot id heard from each peer
+     */
+    public Campaign(String self, Standing ownStanding, long term, Map<String, Long> knownBoots, Quorum quorum) {
+        this.self = self;
+        this.ownStanding = ownStanding;
+        this.term = term;
+        this.quorum = quorum;
+        roster = Map.copyOf(knownBoots);
+        promise(self, ownStanding, VOTE);
+    }
+
+    public long term() {
+        return term;
+    }
+
+    /**
+     * What a peer's reply is worth in this term, or null for nothing. Every doubtful process on the roster was running when
+     * it froze, so only the tolerated few can be wrong. Without it, one rollback after another could each add a reply.
+     */
+    public @Nullable Standing worth(String peer, Credentials credentials) {
+        Long known = roster.get(peer);
+        boolean counts = credentials.standing().trusted() || (known != null && known == credentials.boot());
+        return counts ? credentials.standing() : null;
+    }
+
+    public synchronized List<R> onVote(String peer, Credentials credentials, R reply, Voters voters, long nowNanos) {
+        promise(peer, worth(peer, credentials), VOTE);
+        held.add(new Held<>(reply, VOTE, nowNanos));
+        return release(voters);
+    }
+
+    /** @param index the last entry acknowledged, which must be of this term: others commit nothing by being counted */
+    public synchronized List<R> onAck(String peer, Credentials credentials, long index, R reply, Voters voters, long nowNanos) {
+        promise(peer, worth(peer, credentials), index);
+        boolean plain = ownStanding.trusted() && credentials.standing().trusted();
+        if (plain && held.isEmpty()) return List.of(reply);
+        if (!plain) held.add(new Held<>(reply, index, nowNanos));
+        List<R> released = release(voters);
+        if (plain) released.add(reply);
+        return released;
+    }
+
+    /** The leader's own disk has synced an entry of this term. */
+    public synchronized List<R> onFlushed(long index, Voters voters) {
+        flushedThrough = Math.max(flushedThrough, index);
+        return onOwnStanding(ownStanding, voters);
+    }
+
+    public synchronized List<R> onOwnStanding(Standing standing, Voters voters) {
+        ownStanding = standing;
+        promise(self, standing, flushedThrough);
+        return held.isEmpty() ? List.of() : release(voters);
+    }
+
+    /** Gives up the replies held since before this time. Raft must see them as lost. */
+    public synchronized List<R> expire(long beforeNanos) {
+        return take(reply -> reply.sinceNanos - beforeNanos < 0);
+    }
+
+    private void promise(String node, @Nullable Standing standing, long index) {
+        if (standing != null) promises.computeIfAbsent(node, _ -> new Promises()).add(standing, index);
+    }
+
+    private List<R> release(Voters voters) {
+        for (Held<R> reply : held) {
+            if (reply.index > settledThrough && quorum.reached(voters, node -> promised(node, reply.index))) {
+                settledThrough = reply.index;
+            }
+        }
+        return take(reply -> reply.index <= settledThrough);
+    }
+
+    private @Nullable Standing promised(String node, long index) {
+        Promises made = promises.get(node);
+        return made == null ? null : made.through(index);
+    }
+
+    private List<R> take(Predicate<Held<R>> which) {
+        List<R> taken = new ArrayList<>();
+        held.removeIf(reply -> which.test(reply) && taken.add(reply.reply));
+        return taken;
+    }
+}

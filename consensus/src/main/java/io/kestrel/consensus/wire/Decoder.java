@@ -1,0 +1,69 @@
+package io.kestrel.consensus.wire;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+/** Fails only with {@link MalformedException}, and never allocates more than its input could fill. */
+public final class Decoder {
+    private final ByteBuffer buffer;
+
+    public Decoder(byte[] bytes) {
+        buffer = ByteBuffer.wrap(bytes);
+    }
+
+    public long number() {
+        return need(Long.BYTES).getLong();
+    }
+
+    public boolean flag() {
+        return need(1).get() != 0;
+    }
+
+    public <E extends Enum<E>> E choice(E[] values) {
+        int ordinal = need(1).get();
+        if (ordinal < 0 || ordinal >= values.length) throw new MalformedException("unknown choice " + ordinal);
+        return values[ordinal];
+    }
+
+    public String text() {
+        byte[] bytes = new byte[count()];
+        buffer.get(bytes);
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    public @Nullable UUID optionalUuid() {
+        return flag() ? uuid() : null;
+    }
+
+    public UUID uuid() {
+        return new UUID(number(), number());
+    }
+
+    public List<String> texts() {
+        List<String> values = new ArrayList<>();
+        for (int left = count(); left > 0; left--) values.add(text());
+        return values;
+    }
+
+    public Map<String, String> textMap() {
+        Map<String, String> values = new TreeMap<>();
+        for (int left = count(); left > 0; left--) values.put(text(), text());
+        return values;
+    }
+
+    private int count() {
+        int count = need(Integer.BYTES).getInt();
+        need(count);
+        return count;
+    }
+
+    private ByteBuffer need(int bytes) {
+        if (bytes < 0 || buffer.remaining() < bytes) throw new MalformedException("the message ends too soon");
+        return buffer;
+    }
+}

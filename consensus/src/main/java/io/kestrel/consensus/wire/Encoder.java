@@ -1,0 +1,65 @@
+package io.kestrel.consensus.wire;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+/** Writes what {@link Decoder} reads. */
+public final class Encoder {
+    private ByteBuffer buffer = ByteBuffer.allocate(32);
+
+    public Encoder number(long value) {
+        room(Long.BYTES).putLong(value);
+        return this;
+    }
+
+    public Encoder flag(boolean value) {
+        room(1).put((byte) (value ? 1 : 0));
+        return this;
+    }
+
+    public Encoder choice(Enum<?> value) {
+        room(1).put((byte) value.ordinal());
+        return this;
+    }
+
+    public Encoder text(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        room(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
+        return this;
+    }
+
+    public Encoder optionalUuid(@Nullable UUID value) {
+        return value == null ? flag(false) : flag(true).uuid(value);
+    }
+
+    public Encoder uuid(UUID value) {
+        return number(value.getMostSignificantBits()).number(value.getLeastSignificantBits());
+    }
+
+    public Encoder texts(Collection<String> values) {
+        room(Integer.BYTES).putInt(values.size());
+        values.forEach(this::text);
+        return this;
+    }
+
+    public Encoder textMap(Map<String, String> values) {
+        room(Integer.BYTES).putInt(values.size());
+        values.forEach((key, value) -> text(key).text(value));
+        return this;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer.array(), buffer.position());
+    }
+
+    private ByteBuffer room(int bytes) {
+        if (buffer.remaining() < bytes) {
+            buffer = ByteBuffer.allocate(2 * buffer.capacity() + bytes).put(buffer.flip());
+        }
+        return buffer;
+    }
+}
