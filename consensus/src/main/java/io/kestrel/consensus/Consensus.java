@@ -1,8 +1,11 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -15,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * UnavailableException} when the same call may work later or elsewhere, and with {@link InvalidRequestException} when it
  * never will. They complete on this module's threads, where callbacks must not block.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public interface Consensus extends AutoCloseable {
     /**
      * Reads the identity, vote and checkpoint files. Nothing runs, and the listener hears nothing, until {@link #start}.
@@ -23,8 +25,22 @@ public interface Consensus extends AutoCloseable {
      *
      * @throws StartupException if the folder belongs to another node or cluster
      */
-    static Consensus open(ConsensusOptions options, Object log, PeerNetwork network, Consumer<Throwable> onFatal) {
-        throw new UnsupportedOperationException("not built yet");
+    static Consensus open(ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal) {
+        return new Voter(options, log, network, onFatal);
+    }
+
+    /**
+     * Only reads, so call it before anything touches the folder.
+     *
+     * @throws StartupException if the folder belongs to another node or cluster
+     */
+    static void checkFolder(Path directory, String cluster, String node) {
+        DataFolder.inspect(directory, cluster, node);
+    }
+
+    /** Like the other, and also asks the voters that are running which history they hold. It may wait a moment for them. */
+    static void checkFolder(ConsensusOptions options, PeerNetwork network) {
+        ForeignHistory.checkAtStart(options, network);
     }
 
     /** Entries through this index are committed, are on this disk, and are not given to the listener again. */
@@ -49,7 +65,7 @@ public interface Consensus extends AutoCloseable {
      */
     CompletableFuture<Long> confirmLeadership();
 
-    /** Whether this process has applied an entry committed since it started. Until then it must answer no client. */
+    /** Whether this process has applied an entry committed since it started. Until then it must answer no client. False also while it is not a voter. */
     boolean confirmed();
 
     /** The highest index that has been applied and that this disk durably holds with the term it was applied with. */
@@ -88,6 +104,12 @@ public interface Consensus extends AutoCloseable {
 
     /** The operator's word that this node's disk holds everything it ever acknowledged. */
     CompletableFuture<Void> vouch();
+
+    /**
+     * Closes this, and records on disk that the node is about to lose entries that it may have acknowledged. Then cut the
+     * log, and open another. Blocks.
+     */
+    void admitDataLoss();
 
     /** Hands leadership over, if this node has it, and stops. Blocks until the listener will hear nothing more. */
     @Override

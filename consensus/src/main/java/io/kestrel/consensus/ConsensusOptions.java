@@ -32,7 +32,7 @@ public record ConsensusOptions(
                 directory,
                 voters,
                 OptionalInt.empty(),
-                Duration.ofMillis(500),
+                Duration.ofMillis(600),
                 Duration.ofSeconds(2),
                 Duration.ofSeconds(1));
     }

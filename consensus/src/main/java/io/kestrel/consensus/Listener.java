@@ -5,14 +5,14 @@ import org.jspecify.annotations.Nullable;
 /** Hears what was committed. Calls come in order from one thread; one that throws is fatal to the node. */
 public interface Listener {
     /**
-     * Indexes only rise, but may skip entries that hold no batch. The local disk may not have this entry yet: see {@link
+     * Indexes only rise, and skip only entries that hold no batch. The local disk may not have this entry yet: see {@link
      * Consensus#durableIndex()}.
      *
      * @param batch null for an entry that holds none
      */
     void onApply(long index, long term, byte @Nullable [] batch);
 
-    /** This node leads {@code term}, and everything from earlier terms has been applied. It may not be confirmed yet. */
+    /** This node leads {@code term}, and everything from earlier terms has been applied. It may not be confirmed yet. After a failed handover it comes again for the same term, with earlier proposals perhaps still in flight. */
     void onLeaderStart(long term);
 
     /** Follows each {@link #onLeaderStart}, before the next. */

@@ -1,13 +1,13 @@
 package io.kestrel.consensus.peer;
 
 import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.Socket;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.net.ProtocolException;
-import java.net.Socket;
 
 /** A connection that a peer made. Its requests go to their handlers in order, on its reading thread. */
 final class Incoming {
@@ -49,7 +49,8 @@ final class Incoming {
         try {
             service.handler.handle(request.payload()).whenComplete((reply, failure) -> {
                 if (failure != null) fail(call, failure);
-                else if (reply.length > PeerNetwork.MAX_MESSAGE_BYTES) fail(call, new IOException("the answer is too large"));
+                else if (reply.length > PeerNetwork.MAX_MESSAGE_BYTES)
+                    fail(call, new IOException("the answer is too large"));
                 else send(new Frame(Frame.Type.REPLY, 0, call, reply));
             });
         } catch (RuntimeException e) {
@@ -58,8 +59,10 @@ final class Incoming {
     }
 
     private void fail(long call, Throwable failure) {
-        Throwable cause = failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-        send(Frame.explaining(Frame.Type.FAILED, call, Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        send(Frame.explaining(
+                Frame.Type.FAILED, call, Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
     }
 
     private void send(Frame frame) {

@@ -1,12 +1,12 @@
 package io.kestrel.consensus.peer;
 
-import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One socket, with a thread that reads and one that writes. Senders never wait, and frames that queue up while the writer
@@ -44,7 +44,10 @@ final class Link {
 
     /** Reads on the calling thread until the link fails, which is the only way out. */
     void run(Receiver receiver) throws IOException {
-        Thread.ofPlatform().daemon().name(Thread.currentThread().getName() + "-writer").start(this::write);
+        Thread.ofPlatform()
+                .daemon()
+                .name(Thread.currentThread().getName() + "-writer")
+                .start(this::write);
         InputStream in = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);
         Runnable heard = () -> silentTicks.lazySet(0);
         while (true) {

@@ -1,6 +1,10 @@
 package io.kestrel.consensus.peer;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
@@ -11,10 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ProtocolException;
-import java.net.Socket;
 
 /** A connection that this node made, and the calls that wait on it. It is never reused after it fails. */
 final class Outgoing {
@@ -70,7 +70,10 @@ final class Outgoing {
                 if (call != null) call.answer.complete(frame.payload());
             }
             case REFUSED, FAILED ->
-                fail(frame.call(), new String(frame.payload(), StandardCharsets.UTF_8), frame.type() == Frame.Type.FAILED);
+                fail(
+                        frame.call(),
+                        new String(frame.payload(), StandardCharsets.UTF_8),
+                        frame.type() == Frame.Type.FAILED);
             case HELLO, PING, REQUEST -> throw new ProtocolException("unexpected " + frame.type());
         }
     }
@@ -103,6 +106,7 @@ final class Outgoing {
 
     private void fail(long id, String reason, boolean mayHaveArrived) {
         Call call = calls.remove(id);
-        if (call != null) call.answer.completeExceptionally(new PeerCallException(address + ": " + reason, mayHaveArrived));
+        if (call != null)
+            call.answer.completeExceptionally(new PeerCallException(address + ": " + reason, mayHaveArrived));
     }
 }

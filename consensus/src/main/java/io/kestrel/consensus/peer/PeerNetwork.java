@@ -1,10 +1,15 @@
 package io.kestrel.consensus.peer;
 
 import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -17,10 +22,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 
 /** A node's third port, and its calls to those of others. Connections are made when first needed, and again after they fail. */
 public final class PeerNetwork implements AutoCloseable {
@@ -53,7 +54,8 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     /** A connection shows the history that this node had when it was made, so a new history needs new connections. */
-    private record Route(String address, Lane lane, @Nullable UUID history) {}
+    private record Route(
+            String address, Lane lane, @Nullable UUID history) {}
 
     private final PeerOptions options;
     private final ServerSocket listener;
@@ -117,7 +119,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     /** Like {@link #serve}, but only for peers that have shown this node's own history id. */
     public void serveWithinHistory(int service, Handler handler) {
-        check(history != null, "service %s needs a history", service);
+        check(history != null, "this node has no history yet");
         services.put(requireService(service), new Incoming.Service(handler, true));
     }
 
@@ -130,13 +132,16 @@ public final class PeerNetwork implements AutoCloseable {
         return call(peerAddress, Lane.CALLS, service, request, timeout);
     }
 
-    public CompletableFuture<byte[]> call(String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
-        if (request.length > MAX_MESSAGE_BYTES) return neverSent("a message of " + request.length + " bytes is too large");
+    public CompletableFuture<byte[]> call(
+            String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
+        if (request.length > MAX_MESSAGE_BYTES)
+            return neverSent("a message of " + request.length + " bytes is too large");
         Route route = new Route(peerAddress, lane, history);
         Outgoing connection = outgoing.get(route);
         try {
             if (connection == null || connection.isSpent()) {
-                connection = outgoing.compute(route, (_, known) -> known == null || known.isSpent() ? connect(route) : known);
+                connection = outgoing.compute(
+                        route, (_, known) -> known == null || known.isSpent() ? connect(route) : known);
             }
         } catch (UncheckedIOException e) {
             return neverSent("cannot open a socket: " + e.getMessage());
@@ -175,11 +180,12 @@ public final class PeerNetwork implements AutoCloseable {
         try {
             Outgoing connection = new Outgoing(route.address, options);
             Hello own = new Hello(options.cluster(), route.history, options.self(), route.lane);
-            thread(route.lane + "-to-" + route.address).start(() -> connection.run(host, own, peer -> {
-                if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
-                else heardAt.remove(route.address);
-                return objectionTo(peer);
-            }));
+            thread(route.lane + "-to-" + route.address)
+                    .start(() -> connection.run(host, own, peer -> {
+                        if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
+                        else heardAt.remove(route.address);
+                        return objectionTo(peer);
+                    }));
             return connection;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -257,7 +263,7 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private static int requireService(int service) {
-        check(service >= 0 && service <= 255, "no such service: %s", service);
+        check(service >= 0 && service <= 255, "a service is a number from 0 to 255");
         return service;
     }
 

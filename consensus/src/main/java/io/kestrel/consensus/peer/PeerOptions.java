@@ -2,6 +2,7 @@ package io.kestrel.consensus.peer;
 
 import io.kestrel.model.Member;
 import java.time.Duration;
+
 /**
  * @param self this node as its peers should know it; its peer address is the advertised one
  * @param listenAddress {@code host:port}. Outgoing connections leave from this host too, unless it is a wildcard.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One node's candidacy and leadership in one term: rules 2 and 3. Raft counts plain majorities, so a reply that could
  * tip it into a decision is held here until the decision is also right under the stricter {@link Quorum}.
@@ -85,7 +86,8 @@ public final class Campaign<R> {
     }
 
     /** @param index the last entry acknowledged, which must be of this term: others commit nothing by being counted */
-    public synchronized List<R> onAck(String peer, Credentials credentials, long index, R reply, Voters voters, long nowNanos) {
+    public synchronized List<R> onAck(
+            String peer, Credentials credentials, long index, R reply, Voters voters, long nowNanos) {
         promise(peer, worth(peer, credentials), index);
         boolean plain = ownStanding.trusted() && credentials.standing().trusted();
         if (plain && held.isEmpty()) return List.of(reply);
@@ -113,7 +115,8 @@ public final class Campaign<R> {
     }
 
     private void promise(String node, @Nullable Standing standing, long index) {
-        if (standing != null) promises.computeIfAbsent(node, _ -> new Promises()).add(standing, index);
+        if (standing != null)
+            promises.computeIfAbsent(node, _ -> new Promises()).add(standing, index);
     }
 
     private List<R> release(Voters voters) {

@@ -2,6 +2,7 @@ package io.kestrel.consensus.rejoin;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+
 /** Which process is speaking, and what its word is worth. */
 public record Credentials(long boot, Standing standing) {
     public static final int BYTES = Long.BYTES + 1;

@@ -1,6 +1,5 @@
 package io.kestrel.consensus.rejoin;
 
-
 /**
  * Rule 4. Plain Raft repeats a vote to the same candidate. A candidate that was rolled back could then win one term twice,
  * and write two different entries with the same index and term.

@@ -3,6 +3,7 @@ package io.kestrel.consensus.rejoin;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Rule 3: a set of replies is enough if it holds a majority even after every one that could be wrong is taken out.
  *
@@ -12,7 +13,8 @@ public record Quorum(int rollbackTolerance) {
     public static final Quorum LARGEST_MINORITY = new Quorum(Integer.MAX_VALUE);
 
     public Quorum {
-        if (rollbackTolerance < 0) throw new IllegalArgumentException("negative rollback tolerance: " + rollbackTolerance);
+        if (rollbackTolerance < 0)
+            throw new IllegalArgumentException("negative rollback tolerance: " + rollbackTolerance);
     }
 
     /** @param replies gives each voter's standing, or null if it has not replied or does not count */

@@ -1,6 +1,5 @@
 package io.kestrel.consensus.rejoin;
 
-
 /** How far a process's memory of its promises can be trusted. */
 public enum Standing {
     /** Its disk is known to be empty or to have lost something. */

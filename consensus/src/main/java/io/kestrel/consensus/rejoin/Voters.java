@@ -5,6 +5,7 @@ import io.kestrel.consensus.wire.Encoder;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * Who votes. While the membership changes there are two groups, and every decision needs both.
  *
@@ -31,7 +32,12 @@ public record Voters(List<String> current, List<String> outgoing) {
     }
 
     public List<String> all() {
-        return isChanging() ? Stream.concat(current.stream(), outgoing.stream()).distinct().sorted().toList() : current;
+        return isChanging()
+                ? Stream.concat(current.stream(), outgoing.stream())
+                        .distinct()
+                        .sorted()
+                        .toList()
+                : current;
     }
 
     public Encoder writeTo(Encoder out) {

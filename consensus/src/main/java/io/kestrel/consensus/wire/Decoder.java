@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+
 /** Fails only with {@link MalformedException}, and never allocates more than its input could fill. */
 public final class Decoder {
     private final ByteBuffer buffer;

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+
 /** Writes what {@link Decoder} reads. */
 public final class Encoder {
     private ByteBuffer buffer = ByteBuffer.allocate(32);

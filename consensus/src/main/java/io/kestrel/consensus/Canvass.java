@@ -1,0 +1,90 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.AddressBook;
+import io.kestrel.consensus.raft.Services;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Asks peers for their {@link Report}s, and keeps the latest from each. */
+final class Canvass {
+    private record Answered(Report report, long askedNanos) {}
+
+    private final PeerNetwork network;
+    private final AddressBook addresses;
+    private final Duration timeout;
+    private final Supplier<Report> own;
+    private final Map<String, Answered> answers = new ConcurrentHashMap<>();
+    private final Map<String, Long> boots = new ConcurrentHashMap<>();
+    private final Set<String> waiting = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Report lastCaller;
+
+    Canvass(PeerNetwork network, AddressBook addresses, Duration timeout, Supplier<Report> own) {
+        this.network = network;
+        this.addresses = addresses;
+        this.timeout = timeout;
+        this.own = own;
+    }
+
+    void serve() {
+        network.serve(Services.REPORT, request -> {
+            Report caller = Report.parse(request);
+            if (caller.history() != null) lastCaller = caller;
+            return CompletableFuture.completedFuture(own.get().toBytes());
+        });
+    }
+
+    void ask(Collection<String> peers) {
+        for (String peer : peers) {
+            String address = addresses.of(peer);
+            if (address == null || peer.equals(network.self().id()) || !waiting.add(peer)) continue;
+            long asked = System.nanoTime();
+            askAt(address).whenComplete((report, _) -> {
+                if (report != null && report.id().equals(peer)) {
+                    boots.put(peer, report.credentials().boot());
+                    answers.put(peer, new Answered(report, asked));
+                } else {
+                    answers.remove(peer);
+                }
+                waiting.remove(peer);
+            });
+        }
+    }
+
+    CompletableFuture<Report> askAt(String address) {
+        return network.call(address, Lane.CONTROL, Services.REPORT, own.get().toBytes(), timeout)
+                .thenApply(Report::parse);
+    }
+
+    /** The latest reports, by node id, without those of peers that have since failed to answer. */
+    Map<String, Report> latest() {
+        return askedSince(System.nanoTime() - TimeUnit.MINUTES.toNanos(1));
+    }
+
+    Map<String, Report> askedSince(long nanos) {
+        Map<String, Report> reports = new TreeMap<>();
+        answers.forEach((peer, answer) -> {
+            if (answer.askedNanos - nanos >= 0) reports.put(peer, answer.report);
+        });
+        return reports;
+    }
+
+    /** The last node with a history that asked this one. A node that is about to be added may know of no other. */
+    @Nullable
+    Report lastCaller() {
+        return lastCaller;
+    }
+
+    Map<String, Long> knownBoots() {
+        return Map.copyOf(boots);
+    }
+}

@@ -1,0 +1,237 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.Pulse.Echo;
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.Barrier;
+import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.rejoin.Campaign;
+import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's duties in one term: it pulses, confirms the processes that it meets, and knows when to give up. */
+final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final int PULSES_PER_TIMEOUT = 12;
+
+    private record Heard(Echo echo, long atNanos) {}
+
+    private final Context context;
+    private final Raft raft;
+    private final Campaign<?> campaign;
+    private final ReadRounds reads;
+    private final long timeoutNanos;
+    private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+    private final Set<Long> bootsWithBarrier = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean handingOver = new AtomicBoolean();
+    private volatile @Nullable String guest;
+    private volatile boolean resigned;
+    private long nextPulseNanos;
+    private long lastQuorumNanos;
+
+    Leadership(Context context, Raft raft, Campaign<?> campaign) {
+        this.context = context;
+        this.raft = raft;
+        this.campaign = campaign;
+        timeoutNanos = context.options().electionTimeout().toNanos();
+        lastQuorumNanos = context.clock().nanos();
+        reads = new ReadRounds(this::proveLeadership);
+    }
+
+    long term() {
+        return campaign.term();
+    }
+
+    boolean isCurrent() {
+        return !resigned && campaign.equals(raft.leadership());
+    }
+
+    CompletableFuture<Long> confirm() {
+        return reads.join().thenCompose(raft::whenApplied);
+    }
+
+    /** For the supervisor's thread. */
+    void tick() {
+        long now = context.clock().nanos();
+        if (now >= nextPulseNanos) {
+            nextPulseNanos = now + timeoutNanos / PULSES_PER_TIMEOUT;
+            pulseAll();
+        }
+        confirmProcesses();
+        if (isInTouchWith(raft.voters())) lastQuorumNanos = now;
+        // Perhaps only the roster is out of date, and then the next election mends it.
+        else if (now - lastQuorumNanos > timeoutNanos) resign("too few confirmed voters answer");
+        if (context.self().health() != Health.FIT) leaveToAFitterVoter();
+    }
+
+    /** Tells followers of a commit at once, unless a later entry is on its way and will. */
+    void onApplied(long index) {
+        if (raft.lastIndex() == index) pulseAll();
+    }
+
+    /** A node that is catching up in order to become a voter. */
+    void setGuest(@Nullable String id) {
+        if (id != null) heard.remove(id);
+        guest = id;
+    }
+
+    /** The peer's answer to a pulse within the last election timeout. */
+    @Nullable
+    Echo recentEcho(String peer) {
+        Heard last = heard.get(peer);
+        return last != null && context.clock().nanos() - last.atNanos <= timeoutNanos ? last.echo : null;
+    }
+
+    boolean isInTouchWith(Voters voters) {
+        return context.quorum()
+                .reached(
+                        voters,
+                        voter -> voter.equals(context.id())
+                                ? context.self().standing()
+                                : worth(voter, recentEcho(voter)));
+    }
+
+    boolean couldLead(String peer) {
+        Echo echo = recentEcho(peer);
+        return echo != null && echo.credentials().standing() == Standing.CONFIRMED && echo.health() == Health.FIT;
+    }
+
+    /** Of those that could lead, one that answers promptly and is least behind. */
+    @Nullable
+    String bestSuccessor() {
+        long lately = context.clock().nanos() - timeoutNanos / 4;
+        List<String> voters = raft.voters().current();
+        return heard.entrySet().stream()
+                .filter(peer -> voters.contains(peer.getKey()) && couldLead(peer.getKey()))
+                .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
+                        .thenComparingLong(peer -> peer.getValue().echo.durableIndex()))
+                .map(Map.Entry::getKey)
+                .orElse(null);
+    }
+
+    /** Blocks until another node is known to lead, and says whether one does. */
+    boolean handOverTo(String successor) {
+        raft.handOverTo(successor);
+        return context.await(context.options().electionTimeout().multipliedBy(4), () -> {
+            String leader = context.watch().leader();
+            return leader != null && !leader.equals(context.id());
+        });
+    }
+
+    private void leaveToAFitterVoter() {
+        // With nobody fitter, this node stays: it can still answer reads.
+        String successor = bestSuccessor();
+        if (successor == null || !handingOver.compareAndSet(false, true)) return;
+        LOG.warn(
+                "{} hands leadership to {}: {}",
+                context.id(),
+                successor,
+                context.self().diskTrouble());
+        CompletableFuture.supplyAsync(() -> handOverTo(successor), context.pool())
+                .completeOnTimeout(false, 2 * timeoutNanos, TimeUnit.NANOSECONDS)
+                .whenComplete((handedOver, _) -> {
+                    if (!Boolean.TRUE.equals(handedOver) && context.self().health() != Health.FIT)
+                        resign("its disk is not fit");
+                    handingOver.set(false);
+                });
+    }
+
+    /** The pulses stop here and now, so the others elect a leader even if Raft's lock never comes free. */
+    private void resign(String reason) {
+        if (!isCurrent()) return;
+        resigned = true;
+        LOG.warn("{} gives up leading term {}: {}", context.id(), term(), reason);
+        context.pool().execute(() -> raft.resign(term(), reason));
+    }
+
+    /** Rule 5, from the leader's side. A boot id is heard only after that boot, so the barrier is written after it. */
+    private void confirmProcesses() {
+        Set<Long> boots = Stream.concat(
+                        Stream.of(context.self().credentials()),
+                        heard.values().stream().map(last -> last.echo.credentials()))
+                .filter(process -> process.standing() != Standing.CONFIRMED)
+                .map(Credentials::boot)
+                .filter(boot -> !bootsWithBarrier.contains(boot))
+                .collect(Collectors.toSet());
+        if (boots.isEmpty()) return;
+        bootsWithBarrier.addAll(boots);
+        raft.propose(term(), new Barrier(boots, Map.of())).whenComplete((_, failure) -> {
+            if (failure != null) bootsWithBarrier.removeAll(boots);
+        });
+    }
+
+    /**
+     * One round of a fresh read. Any later leader was elected by voters that would now answer with a higher term, and every
+     * quorum holds one of them that has not forgotten.
+     */
+    private CompletableFuture<Long> proveLeadership() {
+        boolean started = raft.hasStarted(term());
+        long commitIndex = raft.commitIndex();
+        Voters voters = raft.voters();
+        Map<String, Standing> agreeing =
+                new ConcurrentHashMap<>(Map.of(context.id(), context.self().standing()));
+        if (!started || !isCurrent())
+            return CompletableFuture.failedFuture(Raft.unavailable("this node does not lead"));
+        CompletableFuture<Long> proved = new CompletableFuture<>();
+        AtomicInteger unanswered = new AtomicInteger(voters.all().size());
+        Runnable count = () -> {
+            boolean last = unanswered.decrementAndGet() == 0;
+            if (context.quorum().reached(voters, agreeing::get)) proved.complete(commitIndex);
+            else if (last) proved.completeExceptionally(Raft.unavailable("the leader cannot reach a majority"));
+        };
+        for (String voter : voters.all()) {
+            if (voter.equals(context.id())) continue;
+            pulse(voter, commitIndex).whenComplete((echo, _) -> {
+                Standing standing = worth(voter, echo);
+                if (standing != null) agreeing.put(voter, standing);
+                count.run();
+            });
+        }
+        if (voters.contains(context.id())) count.run();
+        return proved;
+    }
+
+    private @Nullable Standing worth(String peer, @Nullable Echo echo) {
+        return echo == null || echo.term() > term() ? null : campaign.worth(peer, echo.credentials());
+    }
+
+    private void pulseAll() {
+        long commitIndex = raft.hasStarted(term()) ? raft.commitIndex() : 0;
+        if (!isCurrent()) return;
+        Voters voters = raft.voters();
+        for (String voter : voters.all()) {
+            if (!voter.equals(context.id())) pulse(voter, commitIndex);
+        }
+        String newcomer = guest;
+        if (newcomer != null && !voters.contains(newcomer)) pulse(newcomer, commitIndex);
+    }
+
+    private CompletableFuture<Echo> pulse(String peer, long commitIndex) {
+        String address = context.addresses().of(peer);
+        if (address == null) return CompletableFuture.failedFuture(Raft.unavailable("no address is known for " + peer));
+        byte[] request = new Pulse(context.id(), peer, term(), commitIndex).toBytes();
+        return context.network()
+                .call(address, Lane.CONTROL, Services.PULSE, request, Duration.ofNanos(2 * timeoutNanos))
+                .thenApply(bytes -> {
+                    Echo echo = Echo.parse(bytes);
+                    heard.put(peer, new Heard(echo, context.clock().nanos()));
+                    return echo;
+                });
+    }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.log.SegmentLog;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** This process's standing and the state of its disk. */
+final class Self {
+    private final SegmentLog log;
+    private final long stallLimitNanos;
+    private volatile Credentials credentials;
+    private volatile LongSupplier hinderedByDamageNanos = () -> 0;
+    private volatile boolean stopped;
+
+    Self(SegmentLog log, Duration diskStallLimit, Standing standing) {
+        this.log = log;
+        stallLimitNanos = diskStallLimit.toNanos();
+        credentials = new Credentials(new SecureRandom().nextLong(), standing);
+    }
+
+    Credentials credentials() {
+        return credentials;
+    }
+
+    Standing standing() {
+        return credentials.standing();
+    }
+
+    /** A process's standing only ever rises. */
+    synchronized void raiseTo(Standing standing) {
+        if (standing.compareTo(standing()) > 0) credentials = new Credentials(credentials.boot(), standing);
+    }
+
+    void watchDamage(LongSupplier hinderedNanos) {
+        hinderedByDamageNanos = hinderedNanos;
+    }
+
+    Health health() {
+        if (log.pendingWriteNanos() > stallLimitNanos) return Health.STALLED;
+        return log.hasRoom() && !isHinderedByDamage() ? Health.FIT : Health.IMPAIRED;
+    }
+
+    /** For an operator. Null while the disk is fit. */
+    @Nullable
+    String diskTrouble() {
+        if (!log.hasRoom()) return "this node's disk is full. Free some space; the node then recovers by itself.";
+        if (health() == Health.STALLED) return "a write to this node's disk has not returned. Check the device.";
+        return isHinderedByDamage()
+                ? "part of this node's log is damaged, and no peer has yet supplied a good copy."
+                : null;
+    }
+
+    private boolean isHinderedByDamage() {
+        return hinderedByDamageNanos.getAsLong() > stallLimitNanos;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+}

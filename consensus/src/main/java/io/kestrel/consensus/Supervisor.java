@@ -1,0 +1,363 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.raft.LogPoint;
+import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.raft.Surroundings;
+import io.kestrel.consensus.rejoin.Campaign;
+import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.log.DamagedLogException;
+import io.kestrel.log.SegmentLog;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that keeps a voter's time. It never waits for a disk or for Raft's lock, so it can still pulse, canvass and
+ * hand over when those are stuck.
+ */
+final class Supervisor implements Surroundings {
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+    private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
+
+    private final Context context;
+    private final DataFolder folder;
+    private final SegmentLog log;
+    private final Consumer<Throwable> onFatal;
+    private final Canvass canvass;
+    private final Founding founding;
+    private final Elector elector;
+    private final Chore files;
+    private final Chore standing;
+    private final Thread thread;
+    private final AtomicBoolean failed = new AtomicBoolean();
+    private volatile @Nullable Listener listener;
+    private volatile @Nullable Raft raft;
+    private volatile @Nullable Membership membership;
+    private volatile @Nullable Leadership leadership;
+    private volatile @Nullable String trouble;
+    private volatile boolean removed;
+    private volatile boolean historySaved;
+    private volatile long checkpointedIndex;
+    private long ledUntilNanos = System.nanoTime();
+    private long historyHeardNanos;
+    private long nextCanvassNanos;
+    private long nextCheckpointNanos;
+
+    Supervisor(Context context, DataFolder folder, SegmentLog log, Consumer<Throwable> onFatal) {
+        this.context = context;
+        this.folder = folder;
+        this.log = log;
+        this.onFatal = onFatal;
+        canvass = new Canvass(
+                context.network(),
+                context.addresses(),
+                context.options().electionTimeout().multipliedBy(2),
+                this::report);
+        founding = new Founding(context, folder, log, this::onHistory);
+        elector = new Elector(context.quorum(), context.options().electionTimeout());
+        files = new Chore(context.pool(), this::onFatal);
+        standing = new Chore(context.pool(), this::onFatal);
+        checkpointedIndex = folder.bootCheckpoint().index();
+        thread = Thread.ofPlatform().daemon().name(context.id() + "-consensus").unstarted(this::run);
+        if (folder.history() != null) onHistory();
+    }
+
+    void start(Listener listener) {
+        this.listener = listener;
+        canvass.serve();
+        founding.serve();
+        context.network().onControlLaneClosed(peer -> {
+            if (context.watch().onGone(peer)) LockSupport.unpark(thread);
+        });
+        thread.start();
+    }
+
+    /** Null until the node has a history and a readable log. */
+    @Nullable
+    Raft raft() {
+        return raft;
+    }
+
+    @Nullable
+    Membership membership() {
+        return membership;
+    }
+
+    Founding founding() {
+        return founding;
+    }
+
+    Map<String, Report> peers() {
+        return canvass.latest();
+    }
+
+    /** Why Raft cannot start, if something is in its way. */
+    @Nullable
+    String trouble() {
+        return trouble;
+    }
+
+    boolean isRemoved() {
+        return removed;
+    }
+
+    /** Null unless this node leads. */
+    @Nullable
+    Leadership leadership() {
+        Raft running = raft;
+        Campaign<?> won = running == null ? null : running.leadership();
+        if (running == null || won == null) return null;
+        Leadership known = leadership;
+        if (known == null || known.term() != won.term()) known = beginLeading(running, won);
+        return known.isCurrent() ? known : null;
+    }
+
+    private synchronized Leadership beginLeading(Raft running, Campaign<?> won) {
+        Leadership known = leadership;
+        if (known != null && known.term() >= won.term()) return known;
+        LOG.info("{} leads term {}", context.id(), won.term());
+        known = new Leadership(context, running, won);
+        leadership = known;
+        return known;
+    }
+
+    Report report() {
+        Raft running = raft;
+        Identity identity = folder.identity();
+        Leadership leading = leadership();
+        boolean wantsLeader = context.watch().wantsLeader() && leading == null && running != null;
+        return new Report(
+                context.id(),
+                credentials(),
+                folder.history(),
+                identity == null ? Map.of() : identity.founders(),
+                running == null ? 0 : running.term(),
+                running == null ? new LogPoint(0, 0) : running.lastEntry(),
+                running == null ? Voters.NONE : running.voters(),
+                leading != null
+                        ? context.id()
+                        : Objects.requireNonNullElse(context.watch().leader(), ""),
+                wantsLeader,
+                context.self().health());
+    }
+
+    private void onHistory() {
+        Identity identity = Objects.requireNonNull(folder.identity());
+        context.addresses().setFounders(identity.founders());
+        context.network().setHistory(identity.history());
+        historySaved = true;
+    }
+
+    private void run() {
+        try {
+            while (!context.self().isStopped() && !failed.get()) {
+                context.clock().advance();
+                Raft running = raft;
+                if (running != null) supervise(running);
+                else if (historySaved) files.start(this::startRaft);
+                else lookForHistory();
+                LockSupport.parkNanos(AwakeClock.TICK.toNanos());
+            }
+        } catch (RuntimeException | Error e) {
+            onFatal(e);
+        }
+    }
+
+    private void lookForHistory() {
+        canvassEvery(50 * MILLISECOND, context.addresses().ids());
+        List<Report> reports = Stream.concat(peers().values().stream(), Stream.ofNullable(canvass.lastCaller()))
+                .toList();
+        Report chosen = Founding.chooseHistory(reports);
+        long now = context.clock().nanos();
+        if (chosen == null) historyHeardNanos = now;
+        // The first to answer could be on a foreign disk, so the others get a moment to disagree.
+        else if (founding.isPledgedTo(chosen) || now - historyHeardNanos > 100 * MILLISECOND) {
+            files.start(() -> founding.takeUp(Objects.requireNonNull(chosen.history()), chosen.founders()));
+        }
+    }
+
+    private void startRaft() {
+        if (raft != null || context.self().isStopped()) return;
+        try {
+            Raft started = new Raft(
+                    folder,
+                    log,
+                    context.network(),
+                    context.addresses(),
+                    context.quorum(),
+                    context.options().electionTimeout(),
+                    Objects.requireNonNull(listener),
+                    this,
+                    context.pool());
+            context.self().watchDamage(started::hinderedByDamageNanos);
+            context.network().serveWithinHistory(Services.PULSE, request -> onPulse(started, Pulse.parse(request)));
+            Membership changes = new Membership(context, started, canvass, this::leadership);
+            changes.serve();
+            membership = changes;
+            trouble = null;
+            raft = started;
+            if (context.self().isStopped()) started.stop();
+        } catch (DamagedLogException e) {
+            trouble = "a peer to repair this node's log: " + e.getMessage();
+            LockSupport.parkNanos(100 * MILLISECOND);
+        }
+    }
+
+    private CompletableFuture<byte[]> onPulse(Raft running, Pulse pulse) {
+        if (!pulse.addressee().equals(context.id()))
+            throw new MalformedException("this is " + context.id() + ", not " + pulse.addressee());
+        Credentials before = credentials();
+        long term = running.term();
+        if (pulse.term() >= term) {
+            context.watch().onPulse(pulse.leader(), pulse.term());
+            running.learnCommit(new LogPoint(pulse.commitIndex(), pulse.term()));
+        }
+        return CompletableFuture.completedFuture(new Pulse.Echo(
+                        before, term, running.durableIndex(), context.self().health())
+                .toBytes());
+    }
+
+    private void supervise(Raft running) {
+        Leadership leading = leadership();
+        if (leading != null) {
+            context.watch().onPulse(context.id(), leading.term());
+            leading.tick();
+        } else {
+            context.watch().onGone(context.id());
+        }
+        if (leading == null && context.watch().wantsLeader()) {
+            seekLeader(running);
+        } else {
+            ledUntilNanos = System.nanoTime();
+            elector.reset();
+            removed = false;
+            canvassEvery(SECOND / 2, running.voters().all());
+        }
+        running.reviewHeldReplies();
+        keepFiles(running);
+    }
+
+    private void seekLeader(Raft running) {
+        long now = System.nanoTime();
+        boolean urgent = now - ledUntilNanos < SECOND;
+        if (urgent) nextCanvassNanos = 0;
+        canvassEvery(urgent ? 0 : 50 * MILLISECOND, context.addresses().ids());
+        long oldest = now - 3 * context.options().electionTimeout().toNanos();
+        Map<String, Report> peers = canvass.askedSince(oldest - ledUntilNanos > 0 ? oldest : ledUntilNanos);
+        Report own = report();
+        removed |= Diagnosis.showsRemoval(own, peers.values());
+        if (context.self().standing() != Standing.CONFIRMED) {
+            ForeignHistory.check(context.options(), context.network(), Objects.requireNonNull(folder.history()));
+        }
+        if (elector.shouldStand(own, peers, context.clock().nanos())) {
+            long highestTerm = peers.values().stream().mapToLong(Report::term).reduce(own.term(), Math::max);
+            standing.start(() -> {
+                if (context.watch().wantsLeader()) running.stand(highestTerm);
+                LockSupport.unpark(thread);
+            });
+        }
+    }
+
+    private void canvassEvery(long intervalNanos, Collection<String> peers) {
+        long now = context.clock().nanos();
+        if (now < nextCanvassNanos) return;
+        nextCanvassNanos = now + intervalNanos;
+        canvass.ask(peers);
+    }
+
+    private void keepFiles(Raft running) {
+        long now = context.clock().nanos();
+        if (context.self().standing() != Standing.CONFIRMED && running.holdsOwnBarrier()) {
+            files.start(() -> {
+                log.forgetLoss();
+folder.setLostData(false);
+                context.self().raiseTo(Standing.CONFIRMED);
+            });
+        } else if (now >= nextCheckpointNanos && running.durableIndex() > checkpointedIndex) {
+            nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
+            files.start(() -> checkpoint(running));
+        }
+    }
+
+    private void checkpoint(Raft running) {
+        Checkpoint checkpoint = running.checkpoint();
+        if (checkpoint.index() <= checkpointedIndex) return;
+        folder.saveCheckpoint(checkpoint);
+        checkpointedIndex = checkpoint.index();
+    }
+
+    /** Blocks. */
+    void stop() {
+        context.self().stop();
+        LockSupport.unpark(thread);
+        List.of(Services.REPORT, Services.FOUNDING, Services.PULSE, Services.MEMBERSHIP)
+                .forEach(context.network()::stopServing);
+        context.network().onControlLaneClosed(_ -> {});
+        files.drain(STOP_LIMIT);
+        Raft running = raft;
+        if (running == null) return;
+        running.stop();
+        if (!failed.get()) files.start(() -> checkpoint(running));
+        files.drain(STOP_LIMIT);
+    }
+
+    boolean hasFailed() {
+        return failed.get();
+    }
+
+    @Override
+    public Credentials credentials() {
+        return context.self().credentials();
+    }
+
+    @Override
+    public Map<String, Long> knownBoots() {
+        return canvass.knownBoots();
+    }
+
+    @Override
+    public boolean canVote() {
+        return context.self().health() != Health.STALLED;
+    }
+
+    @Override
+    public void onLeaderSeen(String leader, long term) {
+        context.watch().onLeaderSeen(leader, term);
+    }
+
+    @Override
+    public void onElection() {
+        context.watch().onElection();
+    }
+
+    @Override
+    public void onApplied(long index) {
+        Leadership leading = leadership();
+        if (leading != null) leading.onApplied(index);
+    }
+
+    @Override
+    public void onFatal(Throwable failure) {
+        if (!context.self().isStopped() && failed.compareAndSet(false, true)) onFatal.accept(failure);
+    }
+}

@@ -1,0 +1,300 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.Membership.Change;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.AddressBook;
+import io.kestrel.consensus.raft.Barrier;
+import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.StartupException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts the parts of a voter together, and answers for them. */
+final class Voter implements Consensus {
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+
+    private final Context context;
+    private final DataFolder folder;
+    private final Supervisor supervisor;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    Voter(ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal) {
+        String id = network.self().id();
+        Stream.concat(Stream.of(id), options.voters().keySet().stream()).forEach(Voter::requireNodeId);
+        ForeignHistory.checkAtStart(options, network);
+        folder = DataFolder.inspect(options.directory(), network.cluster(), id);
+        folder.recover(log);
+        Identity identity = folder.identity();
+        boolean whole = identity != null && folder.history() != null && !identity.lostData();
+        AwakeClock clock = new AwakeClock();
+        context = new Context(
+                id,
+                options,
+                options.rollbackTolerance().isPresent()
+                        ? new Quorum(options.rollbackTolerance().getAsInt())
+                        : Quorum.LARGEST_MINORITY,
+                network,
+                new AddressBook(options.voters(), folder.bootCheckpoint().addresses()),
+                new Self(log, options.diskStallLimit(), whole ? Standing.UNCONFIRMED : Standing.LOST_DATA),
+                clock,
+                new LeaderWatch(options.electionTimeout(), clock::nanos),
+                newPool(id));
+        supervisor = new Supervisor(context, folder, log, onFatal);
+    }
+
+    /** Never shut down, so that a late callback still runs. Its threads end when idle. */
+    private static Executor newPool(String id) {
+        var threads = Thread.ofPlatform().daemon().name(id + "-consensus-", 1).factory();
+        return new ThreadPoolExecutor(0, Integer.MAX_VALUE, 5, TimeUnit.SECONDS, new SynchronousQueue<>(), threads);
+    }
+
+    private static void requireNodeId(String id) {
+        if (Membership.NODE_ID.matcher(id).matches()) return;
+        throw new StartupException(
+                "\"" + id + "\" is not a node id. Use up to 63 letters, digits, dots, dashes and underscores.");
+    }
+
+    @Override
+    public long bootIndex() {
+        return folder.bootCheckpoint().index();
+    }
+
+    @Override
+    public void start(Listener listener) {
+        supervisor.start(listener);
+        Thread.ofVirtual().name(context.id() + "-waiting").start(this::logLongWaits);
+    }
+
+    @Override
+    public void propose(long term, byte[] batch, Runnable onDropped) {
+        Raft raft = supervisor.raft();
+        if (raft == null) context.pool().execute(onDropped);
+        else raft.propose(term, batch, onDropped);
+    }
+
+    @Override
+    public CompletableFuture<Long> barrier(long term) {
+        Raft raft = supervisor.raft();
+        return raft == null ? notLeading() : raft.propose(term, Barrier.PLAIN);
+    }
+
+    @Override
+    public CompletableFuture<Long> confirmLeadership() {
+        Leadership leadership = supervisor.leadership();
+        return leadership == null ? notLeading() : leadership.confirm();
+    }
+
+    @Override
+    public boolean confirmed() {
+        return context.self().standing() == Standing.CONFIRMED
+                && isVoter()
+                && !context.self().isStopped();
+    }
+
+    private boolean isVoter() {
+        Raft raft = supervisor.raft();
+        return raft != null && !supervisor.isRemoved() && raft.voters().contains(context.id());
+    }
+
+    @Override
+    public long durableIndex() {
+        Raft raft = supervisor.raft();
+        return raft == null ? bootIndex() : raft.durableIndex();
+    }
+
+    @Override
+    public NodeStatus.Role role() {
+        Raft raft = supervisor.raft();
+        if (supervisor.leadership() != null) return NodeStatus.Role.LEADER;
+        return raft != null && raft.isCandidate() ? NodeStatus.Role.CANDIDATE : NodeStatus.Role.FOLLOWER;
+    }
+
+    @Override
+    public long term() {
+        Raft raft = supervisor.raft();
+        return raft == null ? folder.bootVote().term() : raft.term();
+    }
+
+    @Override
+    public @Nullable Member leader() {
+        if (supervisor.leadership() != null) return member(context.id());
+        String leader = context.watch().leader();
+        return leader == null
+                        || leader.equals(context.id())
+                        || context.addresses().of(leader) == null
+                ? null
+                : member(leader);
+    }
+
+    @Override
+    public List<Member> members() {
+        return voters().all().stream().map(this::member).toList();
+    }
+
+    /** Until the log says who votes, the command line does. */
+    private Voters voters() {
+        Raft raft = supervisor.raft();
+        Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.voters();
+        return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
+    }
+
+    private Member member(String id) {
+        Member self = context.network().self();
+        String address =
+                Objects.requireNonNullElse(context.addresses().of(id), id.equals(self.id()) ? self.peerAddress() : "");
+        Member heard = id.equals(self.id()) ? self : context.network().memberAt(address);
+        boolean known = heard != null && heard.id().equals(id);
+        return heard != null && known
+                ? new Member(id, address, heard.grpcAddress(), heard.httpAddress(), true)
+                : new Member(id, address, "", "", true);
+    }
+
+    @Override
+    public @Nullable UUID history() {
+        return folder.history();
+    }
+
+    @Override
+    public @Nullable String waitingFor() {
+        if (history() == null) return Diagnosis.unfounded(voters().all(), context.id(), supervisor.peers());
+        if (supervisor.raft() == null)
+            return Objects.requireNonNullElse(supervisor.trouble(), "the end of the log to be read.");
+        String diskTrouble = context.self().diskTrouble();
+        if (diskTrouble != null) return diskTrouble;
+        boolean caughtUp = context.self().standing() == Standing.CONFIRMED;
+        if (supervisor.isRemoved() || (caughtUp && !isVoter()))
+            return Diagnosis.notAVoter(context.network().self());
+        Member leader = leader();
+        if (leader == null)
+            return Diagnosis.leaderless(supervisor.report(), supervisor.peers(), voters(), context.quorum());
+        return caughtUp ? null : "this node to catch up with " + leader.id() + ". It does so by itself.";
+    }
+
+    private void logLongWaits() {
+        String before = null;
+        String logged = null;
+        while (!context.self().isStopped()) {
+            String now = waitingFor();
+            if (now != null && now.equals(before) && !now.equals(logged)) {
+                LOG.warn("{} is waiting: {}", context.id(), now);
+                logged = now;
+            }
+            if (now == null) logged = null;
+            before = now;
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+        }
+    }
+
+    @Override
+    public Map<String, Object> details() {
+        Map<String, Object> details = new LinkedHashMap<>();
+        details.put("standing", context.self().standing().name().toLowerCase(Locale.ROOT));
+        details.put("disk", context.self().health().name().toLowerCase(Locale.ROOT));
+        details.put(
+                "rollbackTolerance",
+                context.quorum().toleranceAmong(voters().current().size()));
+        details.put("bootIndex", bootIndex());
+        details.put("filesSetAside", folder.setAsideAtStart());
+        Raft raft = supervisor.raft();
+        if (raft != null) {
+            details.put("lastIndex", raft.lastIndex());
+            details.put("commitIndex", raft.commitIndex());
+            details.put("appliedIndex", raft.appliedIndex());
+            details.put("durableIndex", raft.durableIndex());
+        }
+        return details;
+    }
+
+    @Override
+    public CompletableFuture<UUID> found() {
+        return CompletableFuture.supplyAsync(supervisor.founding()::found, context.pool());
+    }
+
+    @Override
+    public CompletableFuture<Void> addVoter(String id, String peerAddress) {
+        return change(Change.ADD, id, peerAddress);
+    }
+
+    @Override
+    public CompletableFuture<Void> removeVoter(String id) {
+        return change(Change.REMOVE, id, "");
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(@Nullable String id) {
+        return change(Change.TRANSFER, Objects.requireNonNullElse(id, ""), "");
+    }
+
+    private CompletableFuture<Void> change(Change change, String id, String address) {
+        Membership membership = supervisor.membership();
+        return membership == null
+                ? notLeading()
+                : CompletableFuture.runAsync(() -> membership.request(change, id, address), context.pool());
+    }
+
+    @Override
+    public CompletableFuture<Void> vouch() {
+        if (history() == null) {
+            return CompletableFuture.failedFuture(InvalidRequestException.malformed(
+                    "node", context.id() + " is empty and has met no cluster, so there is nothing to vouch for"));
+        }
+        LOG.warn(
+                "An operator vouches for the disk of {}, whose standing was {}",
+                context.id(),
+                context.self().standing());
+        context.self().raiseTo(Standing.VOUCHED);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void admitDataLoss() {
+        // Stopped first, so that nothing clears the mark again.
+        close();
+        folder.setLostData(true);
+    }
+
+    @Override
+    public void close() {
+        if (!closed.compareAndSet(false, true)) return;
+        Leadership leadership = supervisor.leadership();
+        String successor = leadership == null || supervisor.hasFailed() ? null : leadership.bestSuccessor();
+        if (leadership != null && successor != null) {
+            // If this fails, the others notice the closed connection and elect one of themselves.
+            CompletableFuture.supplyAsync(() -> leadership.handOverTo(successor), context.pool())
+                    .completeOnTimeout(
+                            false, 2 * context.options().electionTimeout().toMillis(), TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> false)
+                    .join();
+        }
+        supervisor.stop();
+    }
+
+    private static <T> CompletableFuture<T> notLeading() {
+        return CompletableFuture.failedFuture(Raft.unavailable("this node does not lead"));
+    }
+}

@@ -1,0 +1,168 @@
+package io.kestrel.consensus.folder;
+
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.DamagedLogException;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.StartupException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and replaces the identity, vote and checkpoint files. Damage to them is never fatal: the file is set aside, and
+ * what it held is recovered or counted as lost. Writes block, and fail with {@link UncheckedIOException}.
+ */
+public final class DataFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
+    private final StoredFile<Boolean> identityFile;
+    private final StoredFile<Vote> voteFile;
+    /** Two, written in turn, so that losing one does not mean applying the whole log again. */
+    private final List<StoredFile<Checkpoint>> checkpointFiles;
+
+    private final List<String> setAside = new ArrayList<>();
+    private volatile @Nullable Identity identity;
+    private Checkpoint bootCheckpoint = Checkpoint.START;
+    private int nextCheckpointFile;
+
+    private DataFolder(Path directory) {
+        identityFile = StoredFile.read(directory.resolve("identity"), _ -> true);
+        voteFile = StoredFile.read(directory.resolve("vote"), Vote::readFrom);
+        checkpointFiles = List.of(
+                StoredFile.read(directory.resolve("checkpoint-a"), Checkpoint::readFrom),
+                StoredFile.read(directory.resolve("checkpoint-b"), Checkpoint::readFrom));
+        identity = files().map(StoredFile::owner)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * Only reads.
+     *
+     * @throws StartupException if any file names another cluster or node
+     */
+    public static DataFolder inspect(Path directory, String cluster, String node) {
+        DataFolder folder = new DataFolder(directory);
+        for (Identity owner :
+                folder.files().map(StoredFile::owner).filter(Objects::nonNull).toList()) {
+            if (owner.cluster().equals(cluster) && owner.node().equals(node)) continue;
+            throw new StartupException(("%s belongs to node %s of cluster %s, but this is node %s of cluster %s. "
+                            + "Nothing was changed. Correct --id and --cluster, or mount this node's own disk.")
+                    .formatted(directory, owner.node(), owner.cluster(), node, cluster));
+        }
+        return folder;
+    }
+
+    /** Chooses the checkpoint to start from, and works out whether the node has lost anything that it promised to keep. */
+    public void recover(SegmentLog log) {
+        List<StoredFile<?>> unusable =
+                new ArrayList<>(files().filter(StoredFile::damaged).toList());
+        boolean entriesLost = log.recovery().mayHaveLostAcknowledgedData();
+        for (int slot = 0; slot < checkpointFiles.size(); slot++) {
+            Checkpoint checkpoint = checkpointFiles.get(slot).content();
+            if (checkpoint == null) continue;
+            if (!holds(log, checkpoint)) {
+                entriesLost = true;
+                unusable.add(checkpointFiles.get(slot));
+            } else if (checkpoint.index() > bootCheckpoint.index()) {
+                bootCheckpoint = checkpoint;
+                nextCheckpointFile = 1 - slot;
+            }
+        }
+        Identity known = identity;
+        boolean voteLost = voteFile.damaged() || (voteFile.content() == null && log.lastIndex() > 0);
+        boolean identityLost = identityFile.owner() == null;
+        if (known != null && (entriesLost || voteLost || identityLost)) {
+            boolean lost = known.lostData() || entriesLost || !isOnlyVoter(known);
+            // The mark goes to disk before the evidence is moved, so that a crash cannot lose both.
+            if (identityFile.damaged()) setAside(identityFile);
+            unusable.remove(identityFile);
+            saveIdentity(known.withLostData(lost));
+        }
+        unusable.forEach(this::setAside);
+        if (history() != null && voteFile.content() == null) saveVote(Vote.NONE);
+    }
+
+    /** A node that has always voted alone has promised nothing to anyone but in its log. */
+    private boolean isOnlyVoter(Identity known) {
+        List<String> alone = List.of(known.node());
+        return known.stage() == Identity.Stage.FOUNDER
+                && List.copyOf(known.founders().keySet()).equals(alone)
+                && bootCheckpoint.addresses().isEmpty();
+    }
+
+    private static boolean holds(SegmentLog log, Checkpoint checkpoint) {
+        try {
+            return checkpoint.index() <= log.lastIndex() && log.termAt(checkpoint.index()) == checkpoint.term();
+        } catch (DamagedLogException e) {
+            return true; // Raft starts only once this has been repaired, and checks it then.
+        }
+    }
+
+    private void setAside(StoredFile<?> stored) {
+        Path place = stored.file().setAside();
+        setAside.add(place.toString());
+        LOG.warn("A file was damaged or did not fit the log, and is being replaced. Its bytes are now in {}.", place);
+    }
+
+    private Stream<StoredFile<?>> files() {
+        return Stream.of(identityFile, checkpointFiles.get(0), checkpointFiles.get(1), voteFile);
+    }
+
+    /** Null in a folder that has never been asked to found or join a cluster. */
+    public @Nullable Identity identity() {
+        return identity;
+    }
+
+    public @Nullable UUID history() {
+        Identity known = identity;
+        return known == null || known.stage() == Identity.Stage.PLEDGED ? null : known.history();
+    }
+
+    public Vote bootVote() {
+        return Objects.requireNonNullElse(voteFile.content(), Vote.NONE);
+    }
+
+    public Checkpoint bootCheckpoint() {
+        return bootCheckpoint;
+    }
+
+    /** Where the files that could not be used at this start are now. */
+    public List<String> setAsideAtStart() {
+        return List.copyOf(setAside);
+    }
+
+    public synchronized void saveIdentity(Identity next) {
+        identityFile.file().write(next.encode().toBytes());
+        identity = next;
+    }
+
+    public synchronized void setLostData(boolean lost) {
+        Identity known = identity;
+        if (known != null && known.lostData() != lost) saveIdentity(known.withLostData(lost));
+    }
+
+    /** For one thread at a time. It takes no lock here, so that an election never waits for a checkpoint. */
+    public void saveVote(Vote vote) {
+        voteFile.file().write(vote.writeTo(owner()).toBytes());
+    }
+
+    public synchronized void saveCheckpoint(Checkpoint checkpoint) {
+        checkpointFiles
+                .get(nextCheckpointFile)
+                .file()
+                .write(checkpoint.writeTo(owner()).toBytes());
+        nextCheckpointFile = 1 - nextCheckpointFile;
+    }
+
+    private Encoder owner() {
+        return Objects.requireNonNull(identity).encode();
+    }
+}

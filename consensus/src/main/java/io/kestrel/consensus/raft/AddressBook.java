@@ -1,0 +1,45 @@
+package io.kestrel.consensus.raft;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Raft knows nodes by id alone, so that a machine can move without a change of membership. */
+public final class AddressBook {
+    private final Map<String, String> configured;
+    private final Map<String, String> added = new ConcurrentHashMap<>();
+    private volatile Map<String, String> founders = Map.of();
+
+    public AddressBook(Map<String, String> configured, Map<String, String> added) {
+        this.configured = configured;
+        this.added.putAll(added);
+    }
+
+    /** The log outranks the command line, which may have been written before the voter was added. */
+    public @Nullable String of(String id) {
+        String address = added.get(id);
+        return address != null ? address : configured.getOrDefault(id, founders.get(id));
+    }
+
+    public Set<String> ids() {
+        Set<String> ids = new TreeSet<>(configured.keySet());
+        ids.addAll(added.keySet());
+        ids.addAll(founders.keySet());
+        return ids;
+    }
+
+    public void setFounders(Map<String, String> addresses) {
+        founders = addresses;
+    }
+
+    void learn(Barrier barrier) {
+        added.putAll(barrier.addresses());
+    }
+
+    Map<String, String> added() {
+        return new TreeMap<>(added);
+    }
+}

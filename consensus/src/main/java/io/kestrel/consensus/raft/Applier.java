@@ -1,0 +1,172 @@
+package io.kestrel.consensus.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import io.kestrel.consensus.Listener;
+import java.util.function.LongUnaryOperator;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives committed entries to the listener, on JRaft's applying thread. */
+final class Applier extends StateMachineAdapter {
+    /** The task of a barrier that someone waits for. */
+    record Awaited(CompletableFuture<Long> applied) implements Closure {
+        @Override
+        public void run(Status status) {
+            if (!status.isOk()) applied.completeExceptionally(Raft.unavailable(status));
+        }
+    }
+
+    private record Waiter(long index, CompletableFuture<Long> applied) {}
+
+    private final Listener listener;
+    private final Durability durability;
+    private final Surroundings surroundings;
+    private final Consumer<Throwable> onFatal;
+    /** Held while the listener runs, so that stopping can wait for its last call. */
+    private final ReentrantLock listening = new ReentrantLock();
+
+    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::index));
+    private volatile long appliedIndex;
+    private volatile long confirmingIndex = Long.MAX_VALUE;
+    private volatile long startedTerm;
+    private volatile boolean stopped;
+
+    Applier(
+            Listener listener,
+            long bootIndex,
+            Durability durability,
+            Surroundings surroundings,
+            Consumer<Throwable> onFatal) {
+        this.listener = listener;
+        this.durability = durability;
+        this.surroundings = surroundings;
+        this.onFatal = onFatal;
+        appliedIndex = bootIndex;
+    }
+
+    long appliedIndex() {
+        return appliedIndex;
+    }
+
+    /** The first applied barrier that names this process. */
+    long confirmingIndex() {
+        return confirmingIndex;
+    }
+
+    /** The last term in which this node, as leader, applied everything from earlier ones. */
+    long startedTerm() {
+        return startedTerm;
+    }
+
+    CompletableFuture<Long> whenApplied(long index) {
+        synchronized (waiters) {
+            if (stopped) return CompletableFuture.failedFuture(Raft.unavailable("this node is stopping"));
+            if (index <= appliedIndex) return CompletableFuture.completedFuture(index);
+            Waiter waiter = new Waiter(index, new CompletableFuture<>());
+            waiters.add(waiter);
+            return waiter.applied;
+        }
+    }
+
+    @Override
+    public void onApply(Iterator entries) {
+        for (; entries.hasNext(); entries.next()) {
+            long index = entries.getIndex();
+            byte[] payload = EntryCodec.payload(entries.getData());
+            boolean isBarrier = Barrier.isOne(payload);
+            if (!apply(index, entries.getTerm(), isBarrier ? null : payload)) {
+                entries.setErrorAndRollback(1, new Status(RaftError.ESHUTDOWN, "this node is stopping"));
+                return;
+            }
+            if (isBarrier
+                    && Barrier.parse(payload)
+                            .boots()
+                            .contains(surroundings.credentials().boot())) {
+                confirmingIndex = Math.min(confirmingIndex, index);
+            }
+            if (entries.done() instanceof Awaited barrier) barrier.applied.complete(index);
+        }
+    }
+
+    /** JRaft has applied through this index. It keeps changes of membership to itself, so the last may be news. */
+    void onRunApplied(long index, LongUnaryOperator termAt) {
+        if (index > appliedIndex && !stopped) apply(index, termAt.applyAsLong(index), null);
+        surroundings.onApplied(index);
+    }
+
+    private boolean apply(long index, long term, byte @Nullable [] batch) {
+        if (!tell(() -> listener.onApply(index, term, batch))) return false;
+        durability.onApplied(index, term);
+        appliedIndex = index;
+        for (Waiter waiter; (waiter = takeWaiterThrough(index)) != null; ) waiter.applied.complete(waiter.index);
+        return true;
+    }
+
+    private @Nullable Waiter takeWaiterThrough(long index) {
+        synchronized (waiters) {
+            Waiter first = waiters.peek();
+            return first != null && first.index <= index ? waiters.poll() : null;
+        }
+    }
+
+    private boolean leading;
+
+    @Override
+    public void onLeaderStart(long term) {
+        onLeaderStop(Status.OK());
+        leading = true;
+        startedTerm = term;
+        tell(() -> listener.onLeaderStart(term));
+    }
+
+    @Override
+    public void onLeaderStop(Status status) {
+        if (leading) tell(listener::onLeaderStop);
+        leading = false;
+    }
+
+    @Override
+    public boolean onSnapshotLoad(SnapshotReader reader) {
+        return true; // The listener is at the checkpoint already.
+    }
+
+    @Override
+    public void onError(RaftException error) {
+        onFatal.accept(new IllegalStateException("Raft has stopped: " + error.getStatus(), error));
+    }
+
+    private boolean tell(Runnable call) {
+        listening.lock();
+        try {
+            if (stopped) return false;
+            call.run();
+            return true;
+        } catch (RuntimeException | Error e) {
+            stopped = true;
+            onFatal.accept(e);
+            return false;
+        } finally {
+            listening.unlock();
+        }
+    }
+
+    /** The listener hears nothing after this returns. */
+    void stop() {
+        stopped = true;
+        listening.lock();
+        listening.unlock();
+        for (Waiter waiter; (waiter = takeWaiterThrough(Long.MAX_VALUE)) != null; ) {
+            waiter.applied.completeExceptionally(Raft.unavailable("this node is stopping"));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.kestrel.consensus.raft;
+
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An entry that holds no events.
+ *
+ * @param boots the processes that it confirms
+ * @param addresses where voters that are about to be added can be reached
+ */
+public record Barrier(Set<Long> boots, Map<String, String> addresses) {
+    public static final Barrier PLAIN = new Barrier(Set.of(), Map.of());
+
+    /** JRaft has one type for all our entries. A batch begins with 16 bytes of its hash, and so never with these. */
+    private static final byte[] MARK = "kestrel barrier1".getBytes(StandardCharsets.US_ASCII);
+
+    static boolean isOne(byte[] payload) {
+        return payload.length >= MARK.length && Arrays.equals(payload, 0, MARK.length, MARK, 0, MARK.length);
+    }
+
+    byte[] toBytes() {
+        Encoder out = new Encoder().textMap(addresses).number(boots.size());
+        boots.forEach(out::number);
+        byte[] body = out.toBytes();
+        return ByteBuffer.allocate(MARK.length + body.length)
+                .put(MARK)
+                .put(body)
+                .array();
+    }
+
+    static Barrier parse(byte[] payload) {
+        Decoder in = new Decoder(Arrays.copyOfRange(payload, MARK.length, payload.length));
+        Map<String, String> addresses = in.textMap();
+        Set<Long> boots = new HashSet<>();
+        for (long left = in.number(); left > 0; left--) boots.add(in.number());
+        return new Barrier(boots, addresses);
+    }
+}

@@ -1,0 +1,138 @@
+package io.kestrel.consensus.raft;
+
+import static io.kestrel.model.Invariants.check;
+
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.log.SegmentLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Our log as JRaft's. It is kept for good, so a request to drop its beginning is a bug. */
+final class LogAdapter implements LogStorage {
+    private final SegmentLog log;
+    private final AddressBook addresses;
+    private final Durability durability;
+    private final DamagePolicy damage;
+    private final Consumer<LogPoint> onFlushed;
+    private final Consumer<Throwable> onFatal;
+    private final List<ConfigurationEntry> configurationsAtBoot = new ArrayList<>();
+
+    LogAdapter(
+            SegmentLog log,
+            AddressBook addresses,
+            Durability durability,
+            DamagePolicy damage,
+            Consumer<LogPoint> onFlushed,
+            Consumer<Throwable> onFatal) {
+        this.log = log;
+        this.addresses = addresses;
+        this.durability = durability;
+        this.damage = damage;
+        this.onFlushed = onFlushed;
+        this.onFatal = onFatal;
+    }
+
+    /** Finds the changes of membership that the checkpoint does not cover. */
+    void readAfter(Checkpoint checkpoint) {
+        check(log.termAt(checkpoint.index()) == checkpoint.term(), "the checkpoint does not fit the repaired log");
+        for (long index = checkpoint.index() + 1; index <= log.lastIndex(); index++) {
+            var entry = log.entry(index);
+            if (entry.kind() == io.kestrel.log.LogEntry.Kind.CONFIGURATION) {
+                configurationsAtBoot.add(EntryCodec.configuration(index, entry.term(), EntryCodec.votersIn(entry)));
+            }
+            learnAddresses(entry);
+        }
+        durability.onDiskEndsAt(new LogPoint(log.lastIndex(), log.termAt(log.lastIndex())));
+    }
+
+    @Override
+    public boolean init(LogStorageOptions options) {
+        configurationsAtBoot.forEach(options.getConfigurationManager()::add);
+        return true;
+    }
+
+    @Override
+    public long getFirstLogIndex() {
+        return 1;
+    }
+
+    @Override
+    public long getLastLogIndex() {
+        return log.lastIndex();
+    }
+
+    @Override
+    public @Nullable LogEntry getEntry(long index) {
+        long term = termAt(index);
+        return term == 0 ? null : new LazyEntry(index, term, () -> damage.read(() -> log.entry(index)));
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public long getTerm(long index) {
+        return termAt(index);
+    }
+
+    private long termAt(long index) {
+        return Objects.requireNonNullElse(damage.read(() -> log.termAt(index)), DamagePolicy.UNREADABLE_TERM);
+    }
+
+    @Override
+    public boolean appendEntry(LogEntry entry) {
+        return appendEntries(List.of(entry)) == 1;
+    }
+
+    @Override
+    public int appendEntries(List<LogEntry> entries) {
+        try {
+            var stored = entries.stream().map(EntryCodec::toStored).toList();
+            stored.forEach(this::learnAddresses);
+            log.append(stored);
+            LogPoint last =
+                    new LogPoint(stored.getLast().index(), stored.getLast().term());
+            durability.onDiskEndsAt(last);
+            onFlushed.accept(last);
+            return entries.size();
+        } catch (RuntimeException | Error e) {
+            onFatal.accept(e);
+            return 0;
+        }
+    }
+
+    @Override
+    public boolean truncateSuffix(long lastIndexKept) {
+        try {
+            durability.onDiskEndsAt(new LogPoint(lastIndexKept, termAt(lastIndexKept)));
+            log.truncateAfter(lastIndexKept);
+            return true;
+        } catch (RuntimeException | Error e) {
+            onFatal.accept(e);
+            return false;
+        }
+    }
+
+    @Override
+    public boolean truncatePrefix(long firstIndexKept) {
+        onFatal.accept(new IllegalStateException("Raft tried to drop the entries before " + firstIndexKept));
+        return false;
+    }
+
+    @Override
+    public boolean reset(long nextLogIndex) {
+        return truncatePrefix(nextLogIndex);
+    }
+
+    @Override
+    public void shutdown() {}
+
+    private void learnAddresses(io.kestrel.log.LogEntry entry) {
+        if (entry.kind() == io.kestrel.log.LogEntry.Kind.BARRIER) addresses.learn(Barrier.parse(entry.payload()));
+    }
+}

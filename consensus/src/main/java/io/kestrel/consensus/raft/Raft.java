@@ -1,0 +1,333 @@
+package io.kestrel.consensus.raft;
+
+import static io.kestrel.model.Invariants.check;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import io.kestrel.consensus.Listener;
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.RaftSender.Reply;
+import io.kestrel.consensus.rejoin.Campaign;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.UnavailableException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** A running JRaft node, in our terms. Methods take no lock that a disk could hold, unless they say that they block. */
+public final class Raft {
+    private static final Duration RETRY_AFTER = Duration.ofMillis(50);
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
+
+    private record KnownVoters(ConfigurationEntry source, Voters voters) {}
+
+    private final String id;
+    private final Surroundings surroundings;
+    private final PeerNetwork network;
+    private final AddressBook addresses;
+    private final Quorum quorum;
+    private final Duration electionTimeout;
+    private final OpenNode node;
+    private final Durability durability;
+    private final DamagePolicy damage;
+    private final VoteAdapter votes;
+    private final Applier applier;
+    private final RaftSender sender;
+    private final ConfigurationEntry firstConfiguration;
+    private final AtomicReference<LogPoint> knownCommit = new AtomicReference<>(new LogPoint(0, 0));
+    private volatile KnownVoters knownVoters;
+    private volatile @Nullable Campaign<Reply> campaign;
+    private volatile boolean stopping;
+
+    /**
+     * Blocks while it reads the log's tail, and then serves peers.
+     *
+     * @throws DamagedLogException if that must be repaired first. Nothing is running then.
+     */
+    public Raft(
+            DataFolder folder,
+            SegmentLog log,
+            PeerNetwork network,
+            AddressBook addresses,
+            Quorum quorum,
+            Duration electionTimeout,
+            Listener listener,
+            Surroundings surroundings,
+            Executor pool) {
+        this.surroundings = surroundings;
+        this.network = network;
+        this.addresses = addresses;
+        this.quorum = quorum;
+        this.electionTimeout = electionTimeout;
+        Identity identity = Objects.requireNonNull(folder.identity());
+        Checkpoint checkpoint = folder.bootCheckpoint();
+        id = identity.node();
+        // Any other empty node learns who votes from the log, and cannot stand until then.
+        Voters firstVoters = identity.stage() == Identity.Stage.FOUNDER
+                ? Voters.of(identity.founders().keySet())
+                : Voters.NONE;
+        firstConfiguration = EntryCodec.configuration(0, 0, firstVoters);
+        knownVoters = new KnownVoters(firstConfiguration, firstVoters);
+        durability = new Durability(log, new LogPoint(checkpoint.index(), checkpoint.term()));
+        damage = new DamagePolicy(this::isApplying, () -> stopping);
+        LogAdapter storage = new LogAdapter(log, addresses, durability, damage, this::onFlushed, this::onFatal);
+        storage.readAfter(checkpoint);
+        votes = new VoteAdapter(
+                folder, log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);
+        applier = new Applier(listener, checkpoint.index(), durability, surroundings, this::onFatal);
+        sender = new RaftSender(this, network, addresses, pool);
+        node = new OpenNode("k" + Long.toHexString(surroundings.credentials().boot()), EntryCodec.peer(id));
+        NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
+                .toOptions(sender, applier, firstVoters.current(), electionTimeout);
+        check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
+        new RaftReceiver(this, node, surroundings).serveOn(network);
+    }
+
+    public long term() {
+        return votes.getTerm();
+    }
+
+    public boolean isCandidate() {
+        return node.getNodeState() == State.STATE_CANDIDATE;
+    }
+
+    /** This node's campaign if it has won it and still leads, also while it hands over. */
+    public @Nullable Campaign<?> leadership() {
+        Campaign<Reply> last = campaign;
+        State state = node.getNodeState();
+        // The term is read last, so the state belongs to this campaign and not to a later one.
+        boolean leads = state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+        return leads && last != null && last.term() == term() ? last : null;
+    }
+
+    /** Whether this node has led {@code term} far enough to know all that was committed before. */
+    public boolean hasStarted(long term) {
+        return applier.startedTerm() == term;
+    }
+
+    /** As the log's latest entry has them, committed or not. */
+    public Voters voters() {
+        ConfigurationEntry latest = node.logManager().checkAndSetConfiguration(firstConfiguration);
+        KnownVoters known = knownVoters;
+        if (!known.source.equals(latest)) {
+            known = new KnownVoters(latest, EntryCodec.voters(latest));
+            knownVoters = known;
+        }
+        return known.voters;
+    }
+
+    public LogPoint lastEntry() {
+        LogId last = node.logManager().getLastLogId(false);
+        return new LogPoint(last.getIndex(), last.getTerm());
+    }
+
+    public long lastIndex() {
+        return node.logManager().getLastLogIndex();
+    }
+
+    public long commitIndex() {
+        return node.ballotBox().getLastCommittedIndex();
+    }
+
+    public long appliedIndex() {
+        return applier.appliedIndex();
+    }
+
+    public long durableIndex() {
+        return durability.durable().index();
+    }
+
+    public CompletableFuture<Long> whenApplied(long index) {
+        return applier.whenApplied(index);
+    }
+
+    /** Rule 5. The barrier must be on disk too, or a restart now would leave an old disk that passed for a whole one. */
+    public boolean holdsOwnBarrier() {
+        return durableIndex() >= applier.confirmingIndex();
+    }
+
+    public long hinderedByDamageNanos() {
+        return damage.hinderedNanos();
+    }
+
+    public Checkpoint checkpoint() {
+        LogPoint point = durability.durable();
+        Voters voters = EntryCodec.voters(node.logManager().getConfiguration(point.index()));
+        return new Checkpoint(point.index(), point.term(), voters, addresses.added());
+    }
+
+    public void propose(long term, byte[] batch, Runnable onDropped) {
+        submit(term, batch, status -> {
+            if (!status.isOk()) onDropped.run();
+        });
+    }
+
+    public CompletableFuture<Long> propose(long term, Barrier barrier) {
+        CompletableFuture<Long> applied = new CompletableFuture<>();
+        submit(term, barrier.toBytes(), new Applier.Awaited(applied));
+        return applied;
+    }
+
+    private void submit(long term, byte[] payload, Closure done) {
+        // JRaft takes a term of -1 to mean any term.
+        Task task = new Task(ByteBuffer.wrap(payload), done, Math.max(0, term));
+        try {
+            node.apply(task);
+        } catch (IllegalStateException e) {
+            // It is shutting down, and has failed the task.
+        }
+    }
+
+    /** The leader says that this entry is committed. JRaft alone would hear so only with the next entry or heartbeat. */
+    public void learnCommit(LogPoint committed) {
+        knownCommit.accumulateAndGet(committed, (known, told) -> told.index() > known.index() ? told : known);
+        applyKnownCommit();
+    }
+
+    void applyKnownCommit() {
+        LogPoint committed = Objects.requireNonNull(knownCommit.get());
+        if (committed.index() > commitIndex() && node.logManager().getTerm(committed.index()) == committed.term()) {
+            node.ballotBox().setLastCommittedIndex(committed.index());
+        }
+    }
+
+    /** Blocks. Stands for the term after {@code highestTerm}, unless this node has meanwhile heard of a later one. */
+    public void stand(long highestTerm) {
+        boolean follower = node.lockedIf(
+                () -> term() <= highestTerm && leadership() == null,
+                () -> node.becomeFollower(highestTerm, "standing for election"));
+        if (!follower) return;
+        String self = node.getServerId().toString();
+        var request = TimeoutNowRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setServerId(self)
+                .setPeerId(self)
+                .setTerm(highestTerm);
+        node.handleTimeoutNowRequest(request.build(), new RaftReceiver.Answer(surroundings.credentials()));
+    }
+
+    /** Blocks. */
+    public void resign(long term, String reason) {
+        node.lockedIf(() -> leads(term), () -> node.becomeFollower(term, reason));
+    }
+
+    /** Blocks until the handover has begun. Proposals are dropped while it lasts. */
+    public void handOverTo(String successor) {
+        Status status = node.transferLeadershipTo(EntryCodec.peer(successor));
+        if (!status.isOk()) throw unavailable(status);
+    }
+
+    /** Blocks. Sends the log to a node that has no vote yet. A JRaft learner would not do: it cannot be promoted in place. */
+    public void startFeeding(long term, String guest) {
+        node.lockedIf(() -> leads(term), () -> node.replicators().addReplicator(EntryCodec.peer(guest)));
+    }
+
+    /** Blocks. Does nothing if the guest has become a voter. */
+    public void stopFeeding(long term, String guest) {
+        node.lockedIf(
+                () -> leads(term) && !voters().contains(guest),
+                () -> node.replicators().stopReplicator(EntryCodec.peer(guest)));
+    }
+
+    /** Blocks until the change has begun. */
+    public CompletableFuture<Void> changeVoters(long term, List<String> next) {
+        CompletableFuture<Void> changed = new CompletableFuture<>();
+        Closure done = status -> {
+            if (status.isOk()) changed.complete(null);
+            else changed.completeExceptionally(unavailable(status));
+        };
+        boolean begun = node.lockedIf(
+                () -> leads(term), () -> node.changePeers(new Configuration(EntryCodec.peers(next)), done));
+        return begun ? changed : CompletableFuture.failedFuture(unavailable("this node no longer leads"));
+    }
+
+    /** Call it often. It lets held replies through that this node's own standing now allows, and gives up on old ones. */
+    public void reviewHeldReplies() {
+        Campaign<Reply> last = campaign;
+        if (last == null) return;
+        sender.release(last.onOwnStanding(surroundings.credentials().standing(), voters()));
+        for (Reply reply : last.expire(System.nanoTime() - voteTimeout().toNanos())) {
+            sender.fail(reply.callback(), "too few confirmed voters agree");
+        }
+    }
+
+    /** Blocks until the listener will hear no more. A write that waits for the disk is left to end when the log closes. */
+    public void stop() {
+        stopping = true;
+        RaftReceiver.stopServing(network);
+        applier.stop();
+        CompletableFuture<Void> stopped = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().name(id + "-stopping").start(() -> node.shutdown(_ -> stopped.complete(null)));
+        stopped.completeOnTimeout(null, STOP_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    public static UnavailableException unavailable(String reason) {
+        return new UnavailableException(reason, RETRY_AFTER);
+    }
+
+    static UnavailableException unavailable(Status status) {
+        return unavailable(Objects.requireNonNullElse(status.getErrorMsg(), status.toString()));
+    }
+
+    @Nullable
+    Campaign<Reply> campaignFor(long term) {
+        Campaign<Reply> last = campaign;
+        return last != null && last.term() == term ? last : null;
+    }
+
+    Duration voteTimeout() {
+        return electionTimeout.multipliedBy(RaftSettings.TIMEOUT_FACTOR);
+    }
+
+    private boolean leads(long term) {
+        return leadership() != null && term() == term;
+    }
+
+    private boolean beginCampaign(long term) {
+        Standing own = surroundings.credentials().standing();
+        Voters voters = voters();
+        // A sole voter wins with no reply that could be held, so it is judged here.
+        if (voters.all().size() == 1 && !quorum.reached(voters, _ -> own)) return false;
+        campaign = new Campaign<>(id, own, term, surroundings.knownBoots(), quorum);
+        surroundings.onElection();
+        return true;
+    }
+
+    private void onFlushed(LogPoint last) {
+        Campaign<Reply> own = campaignFor(last.term());
+        if (own != null) sender.release(own.onFlushed(last.index(), voters()));
+    }
+
+    private void followApplying() {
+        node.fsmCaller()
+                .addLastAppliedLogIndexListener(index -> applier.onRunApplied(index, node.logManager()::getTerm));
+    }
+
+    private boolean isApplying() {
+        return node.fsmCaller().isRunningOnFSMThread();
+    }
+
+    private void onFatal(Throwable failure) {
+        if (!stopping) surroundings.onFatal(failure);
+    }
+}

@@ -1,0 +1,190 @@
+package io.kestrel.consensus.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Grants;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.consensus.wire.MalformedException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
+
+/** Hands peers' requests to JRaft. Each reply begins with this process's credentials from before Raft saw the request. */
+final class RaftReceiver {
+    private static final int MAX_WAITING_REQUESTS = 32;
+    private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+
+    private final Raft raft;
+    private final OpenNode node;
+    private final Surroundings surroundings;
+    private final Grants grants;
+    // A stalled disk can hold JRaft's lock for ever. These bound the threads that wait for it.
+    private final ReentrantLock appending = new ReentrantLock();
+    private final Executor heartbeats;
+    private final Executor elections;
+
+    RaftReceiver(Raft raft, OpenNode node, Surroundings surroundings) {
+        this.raft = raft;
+        this.node = node;
+        this.surroundings = surroundings;
+        grants = new Grants(raft.term());
+        heartbeats = oneAtATime(node.getServerId().getIp() + "-heartbeats");
+        elections = oneAtATime(node.getServerId().getIp() + "-votes");
+    }
+
+    void serveOn(PeerNetwork network) {
+        serve(network, Services.ENTRIES, AppendEntriesRequest.parser(), Runnable::run, this::onEntries);
+        serve(network, Services.HEARTBEAT, AppendEntriesRequest.parser(), heartbeats, this::append);
+        serve(network, Services.VOTE, RequestVoteRequest.parser(), elections, this::onVote);
+        serve(network, Services.TIMEOUT_NOW, TimeoutNowRequest.parser(), elections, this::onTimeoutNow);
+    }
+
+    static void stopServing(PeerNetwork network) {
+        List.of(Services.ENTRIES, Services.HEARTBEAT, Services.VOTE, Services.TIMEOUT_NOW)
+                .forEach(network::stopServing);
+    }
+
+    private <T> void serve(
+            PeerNetwork network, int service, Parser<T> parser, Executor executor, BiConsumer<T, Answer> handler) {
+        network.serveWithinHistory(service, bytes -> {
+            Answer answer = new Answer(surroundings.credentials());
+            executor.execute(() -> {
+                try {
+                    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+                    in.enableAliasing(true);
+                    handler.accept(parser.parseFrom(in), answer);
+                } catch (IOException | RuntimeException e) {
+                    answer.bytes.completeExceptionally(e);
+                }
+            });
+            return answer.bytes;
+        });
+    }
+
+    private void onEntries(AppendEntriesRequest request, Answer answer) {
+        // JRaft's own limit on memory would also refuse the entry that a new leader needs in order to commit the rest.
+        boolean applyingLags = raft.commitIndex() > raft.appliedIndex() && node.bytesInMemory() > MAX_UNAPPLIED_BYTES;
+        if (applyingLags || !appending.tryLock()) throw Raft.unavailable("this follower is busy");
+        try {
+            append(request, answer);
+        } finally {
+            appending.unlock();
+        }
+        raft.applyKnownCommit();
+    }
+
+    private void append(AppendEntriesRequest request, Answer answer) {
+        requireAddressee(request.getPeerId());
+        requireWellFormed(request);
+        Message refusal = DamagePolicy.failingOnDamage(
+                        () -> Optional.ofNullable(node.handleAppendEntriesRequest(request, answer)))
+                .orElse(null);
+        if (request.getTerm() == raft.term())
+            surroundings.onLeaderSeen(EntryCodec.id(request.getServerId()), request.getTerm());
+        if (refusal != null) answer.sendResponse(refusal);
+    }
+
+    private void onVote(RequestVoteRequest request, Answer answer) {
+        requireAddressee(request.getPeerId());
+        if (!surroundings.canVote()) throw Raft.unavailable("this voter's disk is stalled");
+        if (request.getTerm() > raft.term()) surroundings.onElection();
+        RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
+        boolean granted = response.getGranted() && grants.release(request.getTerm());
+        answer.sendResponse(response.toBuilder().setGranted(granted).build());
+    }
+
+    private void onTimeoutNow(TimeoutNowRequest request, Answer answer) {
+        requireAddressee(request.getPeerId());
+        if (!surroundings.canVote()) throw Raft.unavailable("this voter's disk is stalled");
+        Message refusal = node.handleTimeoutNowRequest(request, answer);
+        if (refusal != null) answer.sendResponse(refusal);
+    }
+
+    /** If two addresses lead to one node, it must not be counted twice. */
+    private void requireAddressee(String peerId) {
+        if (!peerId.equals(node.getServerId().toString())) {
+            throw new MalformedException(
+                    "this is node " + node.getServerId().getIp() + ", not " + EntryCodec.id(peerId));
+        }
+    }
+
+    /** JRaft believes these fields, and allocates by them. */
+    private static void requireWellFormed(AppendEntriesRequest request) {
+        long bytesLeft = request.getData().size();
+        for (EntryMeta entry : request.getEntriesList()) {
+            boolean fits = entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION
+                    ? entry.getDataLen() == 0
+                    : entry.getType() == EntryType.ENTRY_TYPE_DATA
+                            && entry.getDataLen() > 0
+                            && entry.getDataLen() <= bytesLeft;
+            if (!fits || entry.getTerm() < 1 || entry.getTerm() > request.getTerm())
+                throw new MalformedException("an entry is malformed");
+            bytesLeft -= entry.getDataLen();
+        }
+        if (bytesLeft != 0
+                || request.getPrevLogIndex() < 0
+                || (request.getPrevLogIndex() > 0 && request.getPrevLogTerm() < 1)) {
+            throw new MalformedException("the request is malformed");
+        }
+    }
+
+    private static Executor oneAtATime(String name) {
+        var executor = new ThreadPoolExecutor(
+                1,
+                1,
+                10,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_WAITING_REQUESTS),
+                Thread.ofPlatform().daemon().name(name).factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
+    }
+
+    static final class Answer extends RpcRequestClosure {
+        private final Credentials credentials;
+        private final CompletableFuture<byte[]> bytes = new CompletableFuture<>();
+
+        Answer(Credentials credentials) {
+            super(null);
+            this.credentials = credentials;
+        }
+
+        @Override
+        public void sendResponse(Message response) {
+            int size = response.getSerializedSize();
+            byte[] reply = Arrays.copyOf(credentials.writeTo(new Encoder()).toBytes(), Credentials.BYTES + size);
+            try {
+                response.writeTo(CodedOutputStream.newInstance(reply, Credentials.BYTES, size));
+                bytes.complete(reply);
+            } catch (IOException e) {
+                bytes.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void run(Status status) {
+            bytes.completeExceptionally(Raft.unavailable(status));
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package io.kestrel.consensus.raft;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.rejoin.Campaign;
+import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.MalformedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+
+/** Sends JRaft's requests, and lets their replies through only as the {@link Campaign} allows. */
+final class RaftSender {
+    /** A reply on its way to JRaft. */
+    record Reply(InvokeCallback callback, Message message) {
+        void deliver() {
+            callback.complete(message, null);
+        }
+    }
+
+    private final Raft raft;
+    private final PeerNetwork network;
+    private final AddressBook addresses;
+    private final Executor pool;
+
+    RaftSender(Raft raft, PeerNetwork network, AddressBook addresses, Executor pool) {
+        this.raft = raft;
+        this.network = network;
+        this.addresses = addresses;
+        this.pool = pool;
+    }
+
+    /** JRaft holds its locks here, so this neither waits nor calls back on the same thread. */
+    void send(String peer, Message request, Duration timeout, InvokeCallback callback) {
+        switch (request) {
+            case AppendEntriesRequest append when !isReadable(append) -> fail(callback, "the log is damaged here");
+            // A probe has empty data and a heartbeat has none. Probes must stay in line with entries.
+            case AppendEntriesRequest append
+            when append.hasData() || append.getEntriesCount() > 0 -> sendEntries(peer, append, timeout, callback);
+            case AppendEntriesRequest _ ->
+                sendControl(peer, Services.HEARTBEAT, request, AppendEntriesResponse.parser(), timeout, callback);
+            // Elections begin with a canvass of our own, so JRaft's pre-votes always lose.
+            case RequestVoteRequest vote
+            when vote.getPreVote() ->
+                release(List.of(new Reply(
+                        callback,
+                        RequestVoteResponse.newBuilder()
+                                .setTerm(0)
+                                .setGranted(false)
+                                .build())));
+            case RequestVoteRequest vote -> requestVote(peer, vote, callback);
+            case TimeoutNowRequest _ ->
+                sendControl(peer, Services.TIMEOUT_NOW, request, TimeoutNowResponse.parser(), timeout, callback);
+            default -> fail(callback, request.getClass().getSimpleName() + " is not used");
+        }
+    }
+
+    private static boolean isReadable(AppendEntriesRequest append) {
+        for (int i = 0; i < append.getEntriesCount(); i++) {
+            if (append.getEntries(i).getType() == EntryType.ENTRY_TYPE_UNKNOWN) return false;
+        }
+        return append.getPrevLogTerm() != DamagePolicy.UNREADABLE_TERM;
+    }
+
+    private void sendEntries(String peer, AppendEntriesRequest append, Duration timeout, InvokeCallback callback) {
+        int count = append.getEntriesCount();
+        long term = append.getTerm();
+        long lastIndex = append.getPrevLogIndex() + count;
+        boolean canCommit = count > 0 && append.getEntries(count - 1).getTerm() == term;
+        Thread sender = Thread.currentThread();
+        AtomicBoolean sending = new AtomicBoolean(true);
+        call(
+                peer,
+                Lane.ENTRIES,
+                Services.ENTRIES,
+                append,
+                AppendEntriesResponse.parser(),
+                timeout,
+                callback,
+                (from, response) -> {
+                    Reply reply = new Reply(callback, response);
+                    List<Reply> passed = List.of(reply);
+                    if (canCommit && response.getSuccess() && lastIndex > raft.commitIndex()) {
+                        Campaign<Reply> campaign = raft.campaignFor(term);
+                        if (campaign == null) {
+                            fail(callback, "the term is over");
+                            return;
+                        }
+                        passed = campaign.onAck(peer, from, lastIndex, reply, raft.voters(), System.nanoTime());
+                    }
+                    // The usual acknowledgement commits on the thread that read it, with no hand-off.
+                    boolean reentrant = sending.get() && Thread.currentThread().equals(sender);
+                    if (!reentrant && passed.equals(List.of(reply))) reply.deliver();
+                    else release(passed);
+                });
+        sending.set(false);
+    }
+
+    private void requestVote(String peer, RequestVoteRequest vote, InvokeCallback callback) {
+        call(
+                peer,
+                Lane.CONTROL,
+                Services.VOTE,
+                vote,
+                RequestVoteResponse.parser(),
+                raft.voteTimeout(),
+                callback,
+                (from, response) -> {
+                    Reply reply = new Reply(callback, response);
+                    Campaign<Reply> campaign = raft.campaignFor(vote.getTerm());
+                    if (!response.getGranted()) release(List.of(reply));
+                    else if (campaign != null)
+                        release(campaign.onVote(peer, from, reply, raft.voters(), System.nanoTime()));
+                });
+    }
+
+    private <T extends Message> void sendControl(
+            String peer, int service, Message request, Parser<T> parser, Duration timeout, InvokeCallback callback) {
+        call(
+                peer,
+                Lane.CONTROL,
+                service,
+                request,
+                parser,
+                timeout,
+                callback,
+                (_, response) -> release(List.of(new Reply(callback, response))));
+    }
+
+    private <T extends Message> void call(
+            String peer,
+            Lane lane,
+            int service,
+            Message request,
+            Parser<T> parser,
+            Duration timeout,
+            InvokeCallback callback,
+            BiConsumer<Credentials, T> onReply) {
+        String address = addresses.of(peer);
+        if (address == null) {
+            fail(callback, "no address is known for " + peer);
+            return;
+        }
+        // Encoded now, because JRaft reuses the request's buffer.
+        network.call(address, lane, service, request.toByteArray(), timeout).whenComplete((bytes, failure) -> {
+            if (failure != null) {
+                fail(callback, String.valueOf(failure.getMessage()));
+                return;
+            }
+            try {
+                Credentials from = Credentials.readFrom(new Decoder(bytes));
+                onReply.accept(from, parser.parseFrom(bytes, Credentials.BYTES, bytes.length - Credentials.BYTES));
+            } catch (InvalidProtocolBufferException | MalformedException e) {
+                fail(callback, "the reply is malformed");
+            }
+        });
+    }
+
+    void release(List<Reply> replies) {
+        if (!replies.isEmpty()) pool.execute(() -> replies.forEach(Reply::deliver));
+    }
+
+    void fail(InvokeCallback callback, String reason) {
+        // JRaft uses the message as a format.
+        pool.execute(() -> callback.complete(null, new IOException(reason.replace("%", "%%"))));
+    }
+}

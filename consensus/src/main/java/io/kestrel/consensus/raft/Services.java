@@ -1,0 +1,18 @@
+package io.kestrel.consensus.raft;
+
+/** The peer services of consensus. */
+public final class Services {
+    /** Never served. Calling it makes a connection, and so an exchange of introductions. */
+    public static final int NOTHING = 0;
+
+    public static final int FOUNDING = 1;
+    public static final int REPORT = 2;
+    public static final int MEMBERSHIP = 3;
+    public static final int PULSE = 4;
+    static final int ENTRIES = 8;
+    static final int HEARTBEAT = 9;
+    static final int VOTE = 10;
+    static final int TIMEOUT_NOW = 11;
+
+    private Services() {}
+}

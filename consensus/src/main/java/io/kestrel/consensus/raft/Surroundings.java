@@ -1,0 +1,25 @@
+package io.kestrel.consensus.raft;
+
+import io.kestrel.consensus.rejoin.Credentials;
+import java.util.Map;
+
+/** What Raft needs from the node around it. No method may block. */
+public interface Surroundings {
+    Credentials credentials();
+
+    /** The last boot id heard from each peer. */
+    Map<String, Long> knownBoots();
+
+    /** Whether the disk can be expected to take a vote. */
+    boolean canVote();
+
+    /** Entries or a heartbeat have come from this leader. */
+    void onLeaderSeen(String leader, long term);
+
+    /** This node has been asked for its vote, has cast one or is standing. */
+    void onElection();
+
+    void onApplied(long index);
+
+    void onFatal(Throwable failure);
+}

@@ -1,0 +1,79 @@
+package io.kestrel.consensus.raft;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Vote;
+import io.kestrel.log.Disk;
+import java.util.function.LongPredicate;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+
+/**
+ * JRaft's term and vote. Only a vote is written: a higher term alone is no promise, and one in which this node has
+ * acknowledged entries is in its log. That halves the syncs of an election, and lets a node with a stalled disk step down.
+ */
+final class VoteAdapter implements RaftMetaStorage {
+    private final DataFolder folder;
+    private final PeerId self;
+    private final LongPredicate mayStand;
+    private final Consumer<Throwable> onFatal;
+    private volatile long term;
+    private PeerId votedFor;
+
+    /** @param mayStand is asked before this node votes for itself, and so before any request for a vote leaves */
+    VoteAdapter(DataFolder folder, long lastLogTerm, PeerId self, LongPredicate mayStand, Consumer<Throwable> onFatal) {
+        this.folder = folder;
+        this.self = self;
+        this.mayStand = mayStand;
+        this.onFatal = onFatal;
+        Vote vote = folder.bootVote();
+        term = Math.max(vote.term(), lastLogTerm);
+        votedFor = vote.term() == term && term > 0 ? EntryCodec.peer(vote.candidate()) : PeerId.emptyPeer();
+    }
+
+    /** Takes no lock. It has risen before any vote in a higher term leaves this node. */
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public PeerId getVotedFor() {
+        return votedFor;
+    }
+
+    @Override
+    public boolean setTerm(long newTerm) {
+        return setTermAndVotedFor(newTerm, PeerId.emptyPeer());
+    }
+
+    @Override
+    public boolean setVotedFor(PeerId candidate) {
+        return setTermAndVotedFor(term, candidate);
+    }
+
+    @Override
+    public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+        term = newTerm;
+        votedFor = candidate;
+        if (candidate.isEmpty()) return true;
+        if (candidate.equals(self) && !mayStand.test(newTerm)) return false;
+        try {
+            folder.saveVote(new Vote(newTerm, candidate.getIp()));
+            return true;
+        } catch (UncheckedIOException e) {
+            if (!Disk.isFull(e.getCause())) onFatal.accept(e);
+            return false;
+        }
+    }
+
+    @Override
+    public boolean init(RaftMetaStorageOptions options) {
+        return true;
+    }
+
+    @Override
+    public void shutdown() {}
+}
