@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import io.kestrel.log.Disk;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +28,7 @@ final class Chore {
             try {
                 work.run();
             } catch (UncheckedIOException e) {
-                if (!Disk.isFull(e.getCause())) onFatal.accept(e);
+                if (!Disk.isFull(Objects.requireNonNull(e.getCause()))) onFatal.accept(e);
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
             } catch (RuntimeException | Error e) {
                 onFatal.accept(e);

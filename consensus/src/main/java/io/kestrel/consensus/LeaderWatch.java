@@ -45,7 +45,7 @@ final class LeaderWatch {
     /** Waits longer each time, so that slow disks and links get to finish an election. */
     synchronized void onElection() {
         leader = null;
-        patientUntilNanos = clock.getAsLong() + (timeoutNanos / 2 << Math.min(electionsInARow++, 3));
+        patientUntilNanos = clock.getAsLong() + ((timeoutNanos / 2) << Math.min(electionsInARow++, 3));
     }
 
     /** If that leader lives after all, its next pulse undoes this, and no election starts without a majority of doubters. */

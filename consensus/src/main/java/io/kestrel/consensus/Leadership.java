@@ -127,6 +127,8 @@ final class Leadership {
 
     /** Blocks until another node is known to lead, and says whether one does. */
     boolean handOverTo(String successor) {
+        // Nothing commits during a handover, so it must not begin towards a node that has just died.
+        if (pulse(successor, 0).handle((echo, _) -> echo == null).join()) return false;
         raft.handOverTo(successor);
         return context.await(context.options().electionTimeout().multipliedBy(4), () -> {
             String leader = context.watch().leader();

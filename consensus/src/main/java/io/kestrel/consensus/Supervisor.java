@@ -290,7 +290,7 @@ final class Supervisor implements Surroundings {
         if (context.self().standing() != Standing.CONFIRMED && running.holdsOwnBarrier()) {
             files.start(() -> {
                 log.forgetLoss();
-folder.setLostData(false);
+                folder.setLostData(false);
                 context.self().raiseTo(Standing.CONFIRMED);
             });
         } else if (now >= nextCheckpointNanos && running.durableIndex() > checkpointedIndex) {

@@ -54,6 +54,7 @@ public final class KestrelNode implements AutoCloseable {
     private KestrelNode(NodeConfig config, Ordering ordering, Deque<AutoCloseable> parts) {
         this.parts = parts;
         NodeSize size = config.size();
+        Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
         own(FolderLock.acquire(config.folder()));
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));

@@ -8,12 +8,11 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.kestrel.consensus.Listener;
-import java.util.function.LongUnaryOperator;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Gives committed entries to the listener, on JRaft's applying thread. */
@@ -33,13 +32,14 @@ final class Applier extends StateMachineAdapter {
     private final Surroundings surroundings;
     private final Consumer<Throwable> onFatal;
     /** Held while the listener runs, so that stopping can wait for its last call. */
-    private final ReentrantLock listening = new ReentrantLock();
+    private final Object listening = new Object();
 
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::index));
     private volatile long appliedIndex;
     private volatile long confirmingIndex = Long.MAX_VALUE;
     private volatile long startedTerm;
     private volatile boolean stopped;
+    private volatile boolean leading;
 
     Applier(
             Listener listener,
@@ -119,8 +119,6 @@ final class Applier extends StateMachineAdapter {
         }
     }
 
-    private boolean leading;
-
     @Override
     public void onLeaderStart(long term) {
         onLeaderStop(Status.OK());
@@ -146,25 +144,25 @@ final class Applier extends StateMachineAdapter {
     }
 
     private boolean tell(Runnable call) {
-        listening.lock();
-        try {
-            if (stopped) return false;
-            call.run();
-            return true;
-        } catch (RuntimeException | Error e) {
-            stopped = true;
-            onFatal.accept(e);
-            return false;
-        } finally {
-            listening.unlock();
+        synchronized (listening) {
+            try {
+                if (stopped) return false;
+                call.run();
+                return true;
+            } catch (RuntimeException | Error e) {
+                stopped = true;
+                onFatal.accept(e);
+                return false;
+            }
         }
     }
 
     /** The listener hears nothing after this returns. */
     void stop() {
         stopped = true;
-        listening.lock();
-        listening.unlock();
+        synchronized (listening) {
+            leading = false;
+        }
         for (Waiter waiter; (waiter = takeWaiterThrough(Long.MAX_VALUE)) != null; ) {
             waiter.applied.completeExceptionally(Raft.unavailable("this node is stopping"));
         }

@@ -6,9 +6,10 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.log.Disk;
-import java.util.function.LongPredicate;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * JRaft's term and vote. Only a vote is written: a higher term alone is no promise, and one in which this node has
@@ -64,7 +65,7 @@ final class VoteAdapter implements RaftMetaStorage {
             folder.saveVote(new Vote(newTerm, candidate.getIp()));
             return true;
         } catch (UncheckedIOException e) {
-            if (!Disk.isFull(e.getCause())) onFatal.accept(e);
+            if (!Disk.isFull(Objects.requireNonNull(e.getCause()))) onFatal.accept(e);
             return false;
         }
     }

@@ -1,0 +1,182 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Voters in one process, over real sockets and real files. */
+final class TestCluster implements AutoCloseable {
+    /** Long enough to be sure, on an idle machine, that an election that was going to happen has happened. */
+    static final Duration A_WHILE = Duration.ofMillis(1500);
+
+    final Wires wires = new Wires();
+    final List<TestNode> nodes = new ArrayList<>();
+    UnaryOperator<ConsensusOptions> tuning = UnaryOperator.identity();
+    private final Path directory;
+    private final Map<String, String> founders = new TreeMap<>();
+
+    TestCluster(Path directory, int voters) {
+        this.directory = directory;
+        for (int i = 0; i < voters; i++) {
+            TestNode node = newNode();
+            founders.put(node.id, node.address);
+        }
+    }
+
+    static TestCluster founded(Path directory, int voters) {
+        return new TestCluster(directory, voters).startAndFound();
+    }
+
+    TestCluster startAndFound() {
+        nodes.forEach(TestNode::start);
+        Eventually.result(nodes.getLast().consensus().found());
+        awaitAllConfirmed();
+        return this;
+    }
+
+    ConsensusOptions options(Path folder) {
+        return tuning.apply(ConsensusOptions.of(folder, founders).withCheckpointInterval(Duration.ofMillis(100)));
+    }
+
+    /** Not a voter, and not yet started. */
+    TestNode newNode() {
+        String id = "n" + (nodes.size() + 1);
+        nodes.add(new TestNode(id, directory.resolve(id), this));
+        return nodes.getLast();
+    }
+
+    List<TestNode> running() {
+        return nodes.stream().filter(TestNode::isRunning).toList();
+    }
+
+    TestNode leader() {
+        return leaderAmong(nodes);
+    }
+
+    TestNode leaderAmong(List<TestNode> candidates) {
+        AtomicReference<Optional<TestNode>> found = new AtomicReference<>(Optional.empty());
+        await("a leader", () -> {
+            found.set(candidates.stream()
+                    .filter(node -> node.leads() && node.consensus().confirmed())
+                    .max(Comparator.comparingLong(node -> node.consensus().term())));
+            return Objects.requireNonNull(found.get()).isPresent();
+        });
+        return Objects.requireNonNull(found.get()).orElseThrow();
+    }
+
+    List<TestNode> others(TestNode node) {
+        return nodes.stream().filter(other -> !other.equals(node)).toList();
+    }
+
+    void commit(String... names) {
+        for (String name : names) commitAmong(nodes, name);
+    }
+
+    /** Tries again, as a client would, until some leader has applied the event. */
+    void commitAmong(List<TestNode> candidates, String name) {
+        await(name + " to commit", () -> {
+            TestNode leader = leaderAmong(candidates);
+            if (!leader.applied().keys.contains(name)) leader.offer(name);
+            Eventually.result(
+                    leader.consensus().barrier(leader.applied().leaderTerm).exceptionally(_ -> 0L));
+            return leader.applied().keys.contains(name);
+        });
+    }
+
+    void awaitAllConfirmed() {
+        await(
+                "every node to be confirmed",
+                () -> running().stream()
+                        .allMatch(node ->
+                                node.consensus().confirmed() && node.consensus().leader() != null));
+    }
+
+    void assertAllHold(String... names) {
+        for (TestNode node : running()) {
+            await(node.id + " to catch up", () -> node.applied().head.position() >= names.length);
+            assertThat(node.stored()).as(node.id).containsExactly(names);
+        }
+    }
+
+    void assertNobodyIsConfirmed(List<TestNode> among) {
+        Eventually.throughout(
+                A_WHILE,
+                () -> among.forEach(node -> assertThat(node.consensus().confirmed() || node.leads())
+                        .as("%s", node)
+                        .isFalse()));
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        Eventually.until(() -> what + nodes.stream().map(node -> "\n" + node).collect(Collectors.joining()), condition);
+    }
+
+    void cut(TestNode one, TestNode other) {
+        wires.cutOneWay(one.address, other.address);
+        wires.cutOneWay(other.address, one.address);
+    }
+
+    void isolate(TestNode node) {
+        others(node).forEach(other -> cut(node, other));
+    }
+
+    /** Stops the node, and returns a way to put its disk back as it is now. */
+    Runnable copyDisk(TestNode node) {
+        node.kill();
+        Path copy = directory.resolve(node.id + "-copy");
+        copy(node.directory, copy);
+        return () -> {
+            node.wipe();
+            copy(copy, node.directory);
+        };
+    }
+
+    static void copy(Path from, Path to) {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) Files.copy(file, to.resolve(from.relativize(file)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void delete(Path folder) {
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.delete(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void flipByte(Path file, int offset) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[offset] ^= 1;
+            Files.write(file, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        running().forEach(node -> node.network().close());
+        nodes.forEach(TestNode::stop);
+        nodes.forEach(node ->
+                assertThat(node.fatal).as("fatal failures of " + node.id).isEmpty());
+    }
+}

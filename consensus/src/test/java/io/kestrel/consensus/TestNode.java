@@ -1,0 +1,185 @@
+package io.kestrel.consensus;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.EncodedAppend;
+import io.kestrel.log.LogOptions;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.Event;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A voter in this process, with the least that a node would put around it: it chains the batches that it is given. */
+final class TestNode {
+    private record Running(SegmentLog log, PeerNetwork network, Consensus consensus, Applied applied) {}
+
+    static final class Applied implements Listener {
+        final List<String> keys = new CopyOnWriteArrayList<>();
+        final List<Long> indexes = Collections.synchronizedList(new ArrayList<>());
+        volatile ChainHead head;
+        volatile long leaderTerm;
+
+        Applied(ChainHead head) {
+            this.head = head;
+        }
+
+        @Override
+        public void onApply(long index, long term, byte @Nullable [] bytes) {
+            check(indexes.isEmpty() || index > indexes.getLast(), "an index was applied twice");
+            indexes.add(index);
+            if (bytes == null) return;
+            Batch batch = Batch.parse(bytes);
+            if (!head.accepts(batch)) return;
+            keys.add(batch.event(batch.firstPosition()).event().type());
+            head = batch.head();
+        }
+
+        @Override
+        public void onLeaderStart(long term) {
+            check(leaderTerm == 0, "leadership started twice");
+            leaderTerm = term;
+        }
+
+        @Override
+        public void onLeaderStop() {
+            check(leaderTerm != 0, "leadership stopped twice");
+            leaderTerm = 0;
+        }
+    }
+
+    final String id;
+    final String address = Ports.freeAddress();
+    final Path directory;
+    final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    UnaryOperator<Path> disk = UnaryOperator.identity();
+    LogOptions logOptions = LogOptions.tiny();
+    String clusterName = "test";
+    private final TestCluster cluster;
+    private volatile @Nullable Running process;
+
+    TestNode(String id, Path directory, TestCluster cluster) {
+        this.id = id;
+        this.directory = directory;
+        this.cluster = cluster;
+    }
+
+    TestNode start() {
+        Member self = new Member(id, address, id + ":grpc", id + ":http", true);
+        Path folder = disk.apply(directory);
+        Consensus.checkFolder(folder, clusterName, id);
+        PeerNetwork network = PeerNetwork.open(
+                PeerOptions.of(clusterName, self, address).withSockets(cluster.wires.socketsOf(address)));
+        SegmentLog log = null;
+        try {
+            log = SegmentLog.open(folder.resolve("log"), logOptions);
+            Consensus consensus = Consensus.open(cluster.options(folder), log, network, fatal::add);
+            Applied applied = new Applied(log.chainAt(consensus.bootIndex()));
+            process = new Running(log, network, consensus, applied);
+            consensus.start(applied);
+            return this;
+        } catch (RuntimeException e) {
+            network.close();
+            if (log != null) log.close();
+            throw e;
+        }
+    }
+
+    /** Its connections close at once, and it hands nothing over. */
+    void kill() {
+        Running running = process;
+        if (running != null) running.network.close();
+        stop();
+    }
+
+    void stop() {
+        Running running = process;
+        if (running == null) return;
+        process = null;
+        running.consensus.close();
+        running.network.close();
+        running.log.close();
+    }
+
+    void wipe() {
+        kill();
+        TestCluster.delete(directory);
+    }
+
+    boolean isRunning() {
+        return process != null;
+    }
+
+    Consensus consensus() {
+        return Objects.requireNonNull(process).consensus;
+    }
+
+    SegmentLog log() {
+        return Objects.requireNonNull(process).log;
+    }
+
+    PeerNetwork network() {
+        return Objects.requireNonNull(process).network;
+    }
+
+    Applied applied() {
+        return Objects.requireNonNull(process).applied;
+    }
+
+    boolean leads() {
+        return isRunning()
+                && consensus().role() == NodeStatus.Role.LEADER
+                && applied().leaderTerm == consensus().term();
+    }
+
+    String waitingFor() {
+        return Objects.requireNonNullElse(consensus().waitingFor(), "");
+    }
+
+    static Batch batch(ChainHead previous, long term, String name) {
+        return Batch.seal(previous, term, 1, List.of(EncodedAppend.of(name, List.of(Event.of(name)))));
+    }
+
+    /** Offers one event on top of what this node has applied, and does not wait. */
+    void offer(String name) {
+        long term = applied().leaderTerm;
+        consensus().propose(term, batch(applied().head, term, name).bytes(), () -> {});
+    }
+
+    /** The names of the events that this node has applied, read from its disk. */
+    List<String> stored() {
+        Eventually.until(
+                id + " to sync",
+                () -> applied().indexes.isEmpty()
+                        || consensus().durableIndex() >= applied().indexes.getLast());
+        return LongStream.rangeClosed(
+                        1, log().chainAt(consensus().durableIndex()).position())
+                .mapToObj(position -> log().event(position).event().type())
+                .toList();
+    }
+
+    @Override
+    public String toString() {
+        if (!isRunning()) return id + " is down " + fatal;
+        return "%s: %s in term %d, %s, waiting for %s %s"
+                .formatted(
+                        id,
+                        consensus().role(),
+                        consensus().term(),
+                        consensus().details(),
+                        consensus().waitingFor(),
+                        fatal);
+    }
+}

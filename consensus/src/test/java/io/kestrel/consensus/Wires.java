@@ -1,0 +1,95 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.peer.Sockets;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+
+/** Real sockets on which a direction between two addresses can be made to swallow everything, as a cut cable would. */
+public final class Wires {
+    private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+
+    public void cutOneWay(String from, String to) {
+        cuts.add(List.of(from, to));
+    }
+
+    public void mend() {
+        cuts.clear();
+    }
+
+    /** Both directions are policed at the end that connects, which knows both addresses. */
+    public Sockets socketsOf(String address) {
+        return new Sockets() {
+            @Override
+            public ServerSocket newListener() throws IOException {
+                return new ServerSocket();
+            }
+
+            @Override
+            public Socket newSocket() {
+                return new CuttableSocket(address);
+            }
+        };
+    }
+
+    private final class CuttableSocket extends Socket {
+        private final String local;
+        private String remote = "";
+
+        CuttableSocket(String local) {
+            super(java.net.Proxy.NO_PROXY);
+            this.local = local;
+        }
+
+        @Override
+        public void connect(SocketAddress target) throws IOException {
+            remote = "127.0.0.1:" + ((InetSocketAddress) target).getPort();
+            super.connect(target);
+        }
+
+        @Override
+        public InputStream getInputStream() throws IOException {
+            return new FilterInputStream(super.getInputStream()) {
+                @Override
+                public int read(byte[] bytes, int offset, int length) throws IOException {
+                    int read = in.read(bytes, offset, length);
+                    waitWhileCut(remote, local);
+                    return read;
+                }
+            };
+        }
+
+        @Override
+        public OutputStream getOutputStream() throws IOException {
+            OutputStream out = super.getOutputStream();
+            return new OutputStream() {
+                @Override
+                public void write(int value) throws IOException {
+                    write(new byte[] {(byte) value}, 0, 1);
+                }
+
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    waitWhileCut(local, remote);
+                    out.write(bytes, offset, length);
+                }
+            };
+        }
+
+        private void waitWhileCut(String from, String to) throws IOException {
+            while (cuts.contains(List.of(from, to))) {
+                if (isClosed()) throw new IOException("closed while cut");
+                LockSupport.parkNanos(2_000_000);
+            }
+        }
+    }
+}
