@@ -96,13 +96,21 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Clears the error state that a failed write leaves RocksDB in, and shows whether that write took effect. */
-    void reopen() {
+    /**
+     * Clears the error state that a failed write leaves RocksDB in. No reader gets in until the check has passed, so none
+     * can see a database that came back with less than it had.
+     */
+    <T> T reopen(Call<T> check) {
         long stamp = gate.writeLock();
         try {
             if (closed) throw new IndexClosedException();
             disconnect();
             rocks = connect();
+            return check.on(rocks);
+        } catch (RocksDBException e) {
+            throw translate(e);
+        } catch (DamagedIndexException e) {
+            throw remember(e);
         } finally {
             gate.unlockWrite(stamp);
         }

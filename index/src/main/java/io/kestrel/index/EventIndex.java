@@ -41,7 +41,8 @@ public final class EventIndex implements AutoCloseable {
                 memory,
                 new PartWriter(database, files, typeCodes, options),
                 options,
-                logDurableThrough);
+                logDurableThrough,
+                originPosition);
     }
 
     /**
@@ -111,6 +112,11 @@ public final class EventIndex implements AutoCloseable {
     /** The position through which the files reach: what a restart would not have to replay. */
     public long flushedThrough() {
         return memory.layers().flushedThrough();
+    }
+
+    /** How many look-ups have gone to the files, for questions and for flushes, since the index was opened. */
+    public long fileReads() {
+        return files.reads();
     }
 
     /** The damage that a question, a flush or a check has met, if any has. From then on every question throws. */

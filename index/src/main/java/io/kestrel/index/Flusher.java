@@ -1,12 +1,11 @@
 package io.kestrel.index;
 
-import static io.kestrel.model.Invariants.check;
-
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -21,7 +20,7 @@ final class Flusher {
     private static final Duration SHORT_WAIT = Duration.ofMillis(5);
     private static final Duration RETRY_WAIT = Duration.ofMillis(500);
     /** Each file that awaits compaction slows every look-up, so beyond this many the flushes give way. */
-    private static final int MAX_UNCOMPACTED_FILES = 32;
+    private static final int MAX_UNCOMPACTED_FILES = 80;
 
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
     private static final int KEY_TIME_SAMPLE = 255;
@@ -31,6 +30,7 @@ final class Flusher {
     private final Memory memory;
     private final PartWriter writer;
     private final int horizonKeys;
+    private final long originPosition;
     private final LongSupplier logDurableThrough;
     private final Thread thread =
             Thread.ofPlatform().name("index-flush").daemon().unstarted(this::run);
@@ -46,7 +46,9 @@ final class Flusher {
             Memory memory,
             PartWriter writer,
             IndexOptions options,
-            LongSupplier logDurableThrough) {
+            LongSupplier logDurableThrough,
+            long originPosition) {
+        this.originPosition = originPosition;
         this.database = database;
         this.files = files;
         this.memory = memory;
@@ -71,10 +73,19 @@ final class Flusher {
 
     /** Flushes the oldest frozen part, if there is one that the log has synced, and says whether it did. */
     boolean flushOne(RandomGenerator random) {
+        return flushOne(random, database::ingest);
+    }
+
+    /** The simulation passes an ingestion that fails, before or after it takes effect. */
+    boolean flushOne(RandomGenerator random, Consumer<List<String>> ingestion) {
         try {
             FrozenPart frozen = memory.nextToFlush(Duration.ZERO);
             if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
-            if (!tookEffectEarlier(frozen)) ingest(writer.write(frozen, random));
+            if (!tookEffectEarlier(frozen)) {
+                List<String> written = writer.write(frozen, random);
+                ingestInDoubt = true;
+                ingestion.accept(written);
+            }
             memory.flushed(horizonAfter(frozen.part()));
             ingestInDoubt = false;
             if (failing) LOG.info("The index in {} is being saved again.", database.folder);
@@ -97,22 +108,16 @@ final class Flusher {
     /** Adding to a tail twice would count its events twice, so after a failure we ask the files before trying again. */
     private boolean tookEffectEarlier(FrozenPart frozen) {
         if (!ingestInDoubt) return false;
-        database.reopen();
-        Checkpoint checkpoint = files.checkpoint();
-        long reached =
-                checkpoint == null ? frozen.part().after : checkpoint.head().position();
-        if (reached == frozen.head().position()) return true;
-        check(
-                reached == frozen.part().after,
-                "the files end at %d, but should end at %d",
-                reached,
-                frozen.part().after);
-        return false;
-    }
-
-    private void ingest(List<String> paths) {
-        ingestInDoubt = true;
-        database.ingest(paths);
+        return database.reopen(rocks -> {
+            byte[] stored = rocks.get(Checkpoint.KEY);
+            long reached = stored == null
+                    ? originPosition
+                    : Checkpoint.decode(stored).head().position();
+            if (reached != frozen.part().after && reached != frozen.head().position()) {
+                throw new DamagedIndexException("the index's files have gone back to position " + reached);
+            }
+            return reached == frozen.head().position();
+        });
     }
 
     private KeyHorizon horizonAfter(MemoryPart part) {

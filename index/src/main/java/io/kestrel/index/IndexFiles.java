@@ -3,6 +3,7 @@ package io.kestrel.index;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksIterator;
@@ -18,26 +19,37 @@ final class IndexFiles {
     private static final byte[] ABSENT = {};
 
     private final Database database;
+    private final LongAdder reads = new LongAdder();
+
     /** Lets the questions of one read, and a crowd on one tag, share a look-up. Entries are immutable, so races are harmless. */
     private final @Nullable Tail[] recentTails;
 
     IndexFiles(Database database, IndexOptions options) {
         this.database = database;
-        this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 16, 16, 4096))];
+        this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 15, 16, 8192))];
     }
 
     /** A tail that reaches at least to where the layers' memory starts. */
     Tail tail(Name term, Layers layers) {
-        int slot = (int) term.hash & (recentTails.length - 1);
-        Tail tail = recentTails[slot];
-        if (tail == null || !tail.term().sameAs(term) || tail.completeThrough() < layers.memoryStart()) {
-            tail = new Tail(term, readTail(term.bytes), layers.flushedThrough());
-            recentTails[slot] = tail;
+        // Each term has two slots. The second is for long histories, which a stream of one-off terms must not push out.
+        int slot = (int) term.hash & (recentTails.length - 2);
+        for (int at = slot; at <= slot + 1; at++) {
+            Tail known = recentTails[at];
+            if (known != null && known.term().sameAs(term) && known.completeThrough() >= layers.memoryStart())
+                return known;
         }
+        var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough());
+        recentTails[tail.block().after() > 0 ? slot + 1 : slot] = tail;
         return tail;
     }
 
+    /** How many tails, blocks and keys have been looked up. */
+    long reads() {
+        return reads.sum();
+    }
+
     PostingBlock readTail(byte[] term) {
+        reads.increment();
         return database.call(rocks -> {
             byte[] value = rocks.get(database.settings.reads, term);
             return value == null ? PostingBlock.EMPTY : PostingBlock.decode(value, false);
@@ -46,6 +58,7 @@ final class IndexFiles {
 
     /** The sealed block that covers a position, which lies before the term's tail. */
     PostingBlock sealedBlock(Name term, long position) {
+        reads.increment();
         byte[] target = blockKey(term.bytes, position);
         int prefix = target.length - Long.BYTES;
         return database.call(rocks -> {
@@ -74,6 +87,7 @@ final class IndexFiles {
 
     @Nullable
     KeyRange lookUp(Name key) {
+        reads.increment();
         byte[] value = read(key.bytes);
         if (value.length == 0) return null;
         var in = new Varints.Reader(value);

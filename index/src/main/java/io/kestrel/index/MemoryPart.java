@@ -60,6 +60,15 @@ final class MemoryPart {
         return new MemoryRun(after, through, postings.pool(), PostingLists.start(list), PostingLists.size(list));
     }
 
+    /** Loads these terms into the processor's cache, so that their misses overlap. The caller must use the result. */
+    long touchTerms(int[] numbers, int from, int to) {
+        long sum = 0;
+        int[] pool = postings.pool();
+        for (int i = from; i < to; i++)
+            sum += terms.touchName(numbers[i]) + pool[PostingLists.start(postings.list(numbers[i]))];
+        return sum;
+    }
+
     int count(Name term, TypeFilter types, long countAfter, long through) {
         int number = terms.find(term);
         if (number == NameTable.ABSENT) return 0;

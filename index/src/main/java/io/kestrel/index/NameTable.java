@@ -67,6 +67,11 @@ final class NameTable {
         return table[home(table, hash)];
     }
 
+    /** Like {@link #touch}, for the name itself. */
+    long touchName(int number) {
+        return bytes[bounds[number]];
+    }
+
     private int probe(long[] table, byte[] name, int offset, int length, long hash) {
         for (int at = home(table, hash); ; at = (at + 1) & (table.length - 1)) {
             long slot = (long) SLOT.getAcquire(table, at);

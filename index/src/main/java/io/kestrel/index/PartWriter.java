@@ -19,6 +19,10 @@ final class PartWriter implements AutoCloseable {
     private final IndexFiles files;
     private final TypeCodes typeCodes;
     private final int blockPostings;
+    private final int threads;
+    /** Writing is shared between threads only for a part with many terms. */
+    private final long termsPerSlice;
+
     private final @Nullable ExecutorService helpers;
 
     PartWriter(Database database, IndexFiles files, TypeCodes typeCodes, IndexOptions options) {
@@ -26,10 +30,12 @@ final class PartWriter implements AutoCloseable {
         this.files = files;
         this.typeCodes = typeCodes;
         this.blockPostings = options.blockPostings();
+        this.threads = options.threads();
+        this.termsPerSlice = 1 + options.partBytes() / 256;
         this.helpers = options.threads() == 1
                 ? null
                 : Executors.newFixedThreadPool(
-                        options.threads() - 1,
+                        options.threads(),
                         Thread.ofPlatform().name("index-flush-", 1).daemon().factory());
     }
 
@@ -42,35 +48,28 @@ final class PartWriter implements AutoCloseable {
         MemoryPart part = frozen.part();
         Path folder = IndexFolder.emptyStaging(database.folder);
         var sealing = inBackground(() -> Sealing.of(part, files, blockPostings, random));
-        var keyFiles = inBackground(() -> writeKeys(part, folder));
+        List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
         try {
-            int[] order = part.terms.sorted();
-            List<String> written = writePostings(frozen, order, result(sealing), folder);
-            written.addAll(result(keyFiles));
+            tasks.add(inBackground(() -> writeKeys(part, folder)));
+            var postings = new PostingFiles(frozen, part.terms.sorted(), result(sealing), typeCodes);
+            int slices = Math.clamp(1 + part.terms.size() / termsPerSlice, 1, threads);
+            for (int slice = 1; slice < slices; slice++) {
+                int number = slice;
+                tasks.add(inBackground(() -> writeSlice(postings, number, slices, folder)));
+            }
+            List<String> written = writeSlice(postings, 0, slices, folder);
+            for (var task : tasks) written.addAll(result(task));
             return written;
         } finally {
-            // Nothing may still be writing when the caller tries again or closes the database.
-            CompletableFuture.allOf(sealing, keyFiles).exceptionally(_ -> null).join();
+            // Nothing may still be running when the caller tries again or closes the database.
+            for (var task : tasks) task.exceptionally(_ -> List.of()).join();
+            sealing.exceptionally(_ -> null).join();
         }
     }
 
-    private List<String> writePostings(FrozenPart frozen, int[] order, Sealing sealing, Path folder)
-            throws RocksDBException {
-        MemoryPart part = frozen.part();
-        var out = new Varints.Writer();
-        try (var file = new SortedFile(folder.resolve("postings.sst"), database.settings)) {
-            for (var block : sealing.blocks().entrySet()) file.put(block.getKey(), block.getValue());
-            for (int number : order) {
-                byte[] tail = sealing.tails()[number];
-                if (tail != null) file.put(part.terms.name(number), tail);
-                else
-                    file.append(
-                            part.terms.name(number),
-                            PostingBlock.encodeAddition(part.run(number, Long.MAX_VALUE), out));
-            }
-            for (int code = 1; code <= frozen.typeCodesAssigned(); code++)
-                file.put(IndexFiles.typeCodeKey(code), typeCodes.name(code));
-            file.put(Checkpoint.KEY, new Checkpoint(frozen.head(), frozen.typeCodesAssigned()).encode());
+    private List<String> writeSlice(PostingFiles postings, int slice, int slices, Path folder) throws RocksDBException {
+        try (var file = new SortedFile(folder.resolve("postings-" + slice + ".sst"), database.settings)) {
+            postings.write(slice, slices, file);
             List<String> written = new ArrayList<>();
             file.finish(written);
             return written;

@@ -42,6 +42,9 @@ final class RocksSettings implements AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setLevelCompactionDynamicLevelBytes(true)
                 .setMaxBytesForLevelBase(256 * MIB)
+                // A flush makes up to five files, so this is every third or fourth flush.
+                .setLevel0FileNumCompactionTrigger(12)
+                .setMaxSubcompactions(options.threads())
                 .setTargetFileSizeBase(32 * MIB)
                 .setTargetFileSizeMultiplier(2)
                 .setMaxBackgroundJobs(options.threads() + 1)
@@ -55,7 +58,7 @@ final class RocksSettings implements AutoCloseable {
                 .setAllowFAllocate(false)
                 // Nothing goes through the memtable.
                 .setWriteBufferSize(MIB)
-                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
                 .setStatsDumpPeriodSec(0)
                 .setMaxLogFileSize(MIB)
                 .setKeepLogFileNum(2);
@@ -69,6 +72,8 @@ final class RocksSettings implements AutoCloseable {
         return new BlockBasedTableConfig()
                 .setBlockCache(own(new LRUCache(options.cacheBytes(), -1, false, 0.5)))
                 .setBlockSize(4096)
+                .setBlockRestartInterval(8)
+                .setMetadataBlockSize(16 << 10)
                 .setFilterPolicy(own(new BloomFilter(10)))
                 // Filters and block indexes grow with the log, so they are cut up and compete for the cache.
                 .setIndexType(IndexType.kTwoLevelIndexSearch)

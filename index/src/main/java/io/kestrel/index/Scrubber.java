@@ -15,9 +15,22 @@ final class Scrubber {
     }
 
     void verifyFiles(LongConsumer throttle) {
+        verifyManifest();
         for (LiveFileMetaData file : database.call(RocksDB::getLiveFilesMetaData)) {
             if (database.call(rocks -> verifyUnlessGone(rocks, file))) throttle.accept(file.size());
         }
+    }
+
+    /** RocksDB reads its list of files only when it opens, so damage to that would otherwise wait for a restart. */
+    private void verifyManifest() {
+        // A read can overlap RocksDB's move to a new manifest, but not twice in a row.
+        for (int attempt = 0; attempt < 2; attempt++) {
+            if (Manifest.isSound(database.folder)) return;
+        }
+        database.call(_ -> {
+            throw new DamagedIndexException(
+                    "the manifest of the index in " + database.folder + " is missing or damaged");
+        });
     }
 
     private boolean verifyUnlessGone(RocksDB rocks, LiveFileMetaData file) throws RocksDBException {

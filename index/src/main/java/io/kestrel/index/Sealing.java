@@ -1,6 +1,8 @@
 package io.kestrel.index;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -14,11 +16,11 @@ import java.util.random.RandomGenerator;
  * elected about once a block, and the chance that its tail grows twenty blocks long is about one in a hundred million.
  *
  * @param blocks the newly sealed blocks by their keys, in order
- * @param tails by term number: the tail that replaces the stored one, or null to add to it
+ * @param tails by term number: the tails that replace the stored ones
  */
-record Sealing(NavigableMap<byte[], byte[]> blocks, byte[][] tails) {
+record Sealing(NavigableMap<byte[], byte[]> blocks, Map<Integer, byte[]> tails) {
     static Sealing of(MemoryPart part, IndexFiles files, int blockPostings, RandomGenerator random) {
-        var sealing = new Sealing(new TreeMap<>(Arrays::compareUnsigned), new byte[part.terms.size()][]);
+        var sealing = new Sealing(new TreeMap<>(Arrays::compareUnsigned), new HashMap<>());
         var out = new Varints.Writer();
         for (int number = 0; number < part.terms.size(); number++) {
             Run run = part.run(number, Long.MAX_VALUE);
@@ -30,7 +32,7 @@ record Sealing(NavigableMap<byte[], byte[]> blocks, byte[][] tails) {
                     run,
                     blockPostings,
                     block -> sealing.blocks.put(IndexFiles.blockKey(term, block.through()), block.encode(out)));
-            sealing.tails[number] = tail.encode(out);
+            sealing.tails.put(number, tail.encode(out));
         }
         return sealing;
     }

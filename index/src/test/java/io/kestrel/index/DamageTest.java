@@ -8,6 +8,7 @@ import io.kestrel.log.ChainHead;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,23 @@ class DamageTest {
             assertThatThrownBy(() -> index.view().count(Query.tagged("show:1"), 0, Long.MAX_VALUE))
                     .isInstanceOf(DamagedIndexException.class);
             assertThatThrownBy(() -> index.add(traffic.commitTo(history))).isInstanceOf(DamagedIndexException.class);
+        }
+    }
+
+    @Test
+    void aScrubFindsDamageToTheManifest() throws IOException {
+        try (var index = EventIndex.open(sound(), IndexOptions.TINY, () -> Long.MAX_VALUE)) {
+            Path manifest =
+                    sound().resolve(Files.readString(sound().resolve("CURRENT")).strip());
+            while (Files.size(manifest) < 70_000) index.add(traffic.commitTo(history));
+            index.verify(_ -> {});
+
+            try (var file = new RandomAccessFile(manifest.toFile(), "rw")) {
+                file.seek(66_000);
+                file.writeLong(0x0102030405060708L);
+            }
+
+            assertThatThrownBy(() -> index.verify(_ -> {})).isInstanceOf(DamagedIndexException.class);
         }
     }
 

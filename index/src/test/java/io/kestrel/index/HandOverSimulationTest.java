@@ -7,6 +7,7 @@ import io.kestrel.log.ChainHash;
 import io.kestrel.log.ChainHead;
 import io.kestrel.model.Event;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -15,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -54,6 +56,8 @@ class HandOverSimulationTest {
         private final List<IndexView> views = new ArrayList<>();
         private EventIndex index;
         private long durableThrough;
+        /** Where the files ended after an ingestion that took effect but reported a failure. */
+        private long ingestedThrough;
 
         Simulation(long seed, Path folder) {
             this.random = new SplittableRandom(seed);
@@ -79,7 +83,7 @@ class HandOverSimulationTest {
                     .withFlushAge(Duration.ofDays(1))
                     .withMemoryBytes(1L << random.nextInt(13, 20))
                     .withBlockPostings(1 << random.nextInt(6))
-                    .withThreads(1);
+                    .withThreads(random.nextInt(1, 4));
             EventIndex opened = EventIndex.openWithoutFlushing(folder, options, () -> durableThrough, history.origin);
             unindexed.clear();
             unindexed.addAll(history.after(opened.head()));
@@ -92,7 +96,8 @@ class HandOverSimulationTest {
             if (choice < 55) add();
             else if (choice < 70)
                 durableThrough = random.nextLong(durableThrough, history.head().position() + 1);
-            else if (choice < 94) flush();
+            else if (choice < 91) flush();
+            else if (choice < 94) failToIngest();
             else if (choice < 96) failToFlush();
             else if (choice < 98) crash();
             else views.add(index.view());
@@ -113,17 +118,34 @@ class HandOverSimulationTest {
         }
 
         private void failToFlush() throws IOException {
-            long before = index.flushedThrough();
+            long before = savedThrough();
             try (var _ = new BlockedStaging(folder)) {
                 flush();
             }
-            assertThat(index.flushedThrough()).isEqualTo(before);
+            assertThat(savedThrough()).isEqualTo(before);
+        }
+
+        private void failToIngest() {
+            index.flusher().flushOne(random, files -> {
+                if (random.nextBoolean()) {
+                    index.database().ingest(files);
+                    ingestedThrough = Objects.requireNonNull(
+                                    new IndexFiles(index.database(), IndexOptions.TINY).checkpoint())
+                            .head()
+                            .position();
+                }
+                throw new UncheckedIOException(new IOException("simulated"));
+            });
+        }
+
+        private long savedThrough() {
+            return Math.max(index.flushedThrough(), ingestedThrough);
         }
 
         private void crash() throws IOException {
-            long flushed = index.flushedThrough();
+            long flushed = savedThrough();
             index.close(false);
-            Path halfWritten = IndexFolder.emptyStaging(folder).resolve("postings.sst");
+            Path halfWritten = IndexFolder.emptyStaging(folder).resolve("postings-0.sst");
             Files.write(halfWritten, new byte[random.nextInt(100)], StandardOpenOption.CREATE_NEW);
             index = open();
             assertThat(index.head().position()).isEqualTo(flushed);

@@ -1,0 +1,51 @@
+package io.kestrel.index;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * Checks the checksums of RocksDB's manifest, which its Java API cannot do for an open database. The file is pages of
+ * 32 KiB, each with records of {@code checksum:4 length:2 kind:1 payload} that never cross a page.
+ */
+final class Manifest {
+    private static final int PAGE_BYTES = 32 << 10;
+    private static final int HEADER_BYTES = 7;
+    private static final int CHECKSUM_OFFSET = 0xA282EAD8;
+
+    private Manifest() {}
+
+    static boolean isSound(Path folder) {
+        try {
+            String current = new String(Files.readAllBytes(folder.resolve("CURRENT")), StandardCharsets.ISO_8859_1);
+            return current.matches("MANIFEST-[0-9]{1,20}\n")
+                    && hasSoundRecords(Files.readAllBytes(folder.resolve(current.strip())));
+        } catch (NoSuchFileException e) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean hasSoundRecords(byte[] file) {
+        var fields = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
+        int at = 0;
+        while (at + HEADER_BYTES <= file.length) {
+            int end = at + HEADER_BYTES + Short.toUnsignedInt(fields.getShort(at + 4));
+            // The last record may be on its way to the file just now.
+            if (end > file.length) break;
+            var checksum = new CRC32C();
+            checksum.update(file, at + HEADER_BYTES - 1, end - (at + HEADER_BYTES - 1));
+            if (Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_OFFSET != fields.getInt(at)) return false;
+            int leftInPage = -end & (PAGE_BYTES - 1);
+            at = leftInPage < HEADER_BYTES ? end + leftInPage : end;
+        }
+        return at > 0;
+    }
+}

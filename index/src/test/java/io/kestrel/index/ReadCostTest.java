@@ -1,0 +1,161 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.ChainHead;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a question may cost, counted in look-ups in the files rather than in time. */
+class ReadCostTest {
+    private static final int EVENTS = 60_000;
+    private static final long ALL = Long.MAX_VALUE;
+    private static final long NOW = RandomTraffic.START_MILLIS + EVENTS;
+    private static final String FAR_FUTURE_KEY = RandomTraffic.timedKey((1L << 48) - 1, 1);
+    private static final String NEAR_FUTURE_KEY = RandomTraffic.timedKey(NOW + 5, 1);
+
+    @TempDir
+    static Path folder;
+
+    private EventIndex index;
+    private IndexView view;
+
+    /** Every event is on one show. Only the first and the last two are refunds. */
+    @BeforeAll
+    static void sellOutAShow() {
+        var history = new History(ChainHead.EMPTY);
+        try (var index = open()) {
+            index.add(history.append(FAR_FUTURE_KEY, Event.of("Refunded", "show:1", "fan:rare")));
+            index.add(history.append(NEAR_FUTURE_KEY, Event.of("Held", "show:1")));
+            for (int n = 3; n < EVENTS - 1; n++) {
+                String key = n % 100 == 0
+                        ? new UUID(n, n).toString()
+                        : RandomTraffic.timedKey(RandomTraffic.START_MILLIS + n, n);
+                index.add(history.append(key, Event.of(n % 2 == 0 ? "Held" : "Sold", "show:1", "fan:" + n % 500)));
+            }
+            index.add(
+                    history.append("last", Event.of("Refunded", "show:1", "fan:rare"), Event.of("Refunded", "show:1")));
+        }
+    }
+
+    private static EventIndex open() {
+        return EventIndex.open(
+                folder, IndexOptions.TINY.withMemoryBytes(1 << 20).withFlushAge(Duration.ofDays(1)), () -> ALL);
+    }
+
+    @BeforeEach
+    void openCold() {
+        index = open();
+        view = index.view();
+    }
+
+    @AfterEach
+    void close() {
+        index.close();
+    }
+
+    @Test
+    void allCountsOfATagOverItsWholeHistoryShareOneLookUp() {
+        assertThat(view.count(Query.tagged("show:1"), 0, ALL)).isEqualTo(EVENTS);
+        assertThat(view.count(Query.typeAndTags("Refunded", "show:1"), 0, ALL)).isEqualTo(3);
+        assertThat(view.count(Query.typeAndTags("Held", "show:1").or(Query.typeAndTags("Sold", "show:1")), 0, ALL))
+                .isEqualTo(EVENTS - 3);
+        assertThat(view.find(Query.tagged("show:1"), 0, ALL, true, 1)).containsExactly(EVENTS);
+
+        assertThat(index.fileReads()).isEqualTo(1);
+    }
+
+    @Test
+    void aCountOfAnyRangeTakesThreeLookUps() {
+        assertThat(view.count(Query.typeAndTags("Sold", "show:1"), 1000, 51_000))
+                .isEqualTo(25_000);
+
+        assertThat(index.fileReads()).isEqualTo(3);
+    }
+
+    @Test
+    void theFirstEventOfAHugeTagTakesTwoLookUps() {
+        assertThat(view.find(Query.tagged("show:1"), 0, ALL, false, 1)).containsExactly(1);
+
+        assertThat(index.fileReads()).isEqualTo(2);
+    }
+
+    @Test
+    void anIntersectionLeapsOverTheHugeTag() {
+        assertThat(view.find(Query.tagged("show:1", "fan:rare"), 0, ALL, false, 10))
+                .containsExactly(1, EVENTS - 1);
+
+        assertThat(index.fileReads()).isLessThan(5);
+    }
+
+    @Test
+    void aRareTypeOnAHugeTagIsFoundWithoutReadingItsThousandsOfBlocks() {
+        Query refunds = Query.typeAndTags("Refunded", "show:1");
+
+        assertThat(view.find(refunds, 0, ALL, false, 10)).containsExactly(1, EVENTS - 1, EVENTS);
+        assertThat(view.find(refunds, 0, ALL, true, 10)).containsExactly(EVENTS, EVENTS - 1, 1);
+
+        assertThat(index.fileReads()).isLessThan(100);
+    }
+
+    @Test
+    void aTagThatTricklesInOverManyFlushesKeepsAShortTail() {
+        var files = new IndexFiles(index.database(), IndexOptions.TINY);
+
+        double meanTail = IntStream.range(0, 500)
+                .map(fan -> files.readTail(Name.tag("fan:" + fan).bytes).size())
+                .average()
+                .orElseThrow();
+
+        // Each fan has 120 postings, and a block holds 8.
+        assertThat(meanTail).isLessThan(20);
+    }
+
+    @Test
+    void aNewKeyReadsNoFileDespiteKeysFromTheFuture() {
+        for (long millis = NOW + 1; millis < NOW + 1000; millis++) {
+            String key = RandomTraffic.timedKey(millis, 2);
+            assertThat(view.keyMayBeOnDisk(key)).isFalse();
+            assertThat(view.lookUp(key)).isNull();
+        }
+        assertThat(index.fileReads()).isZero();
+
+        assertThat(view.lookUp(FAR_FUTURE_KEY)).isEqualTo(new KeyRange(1, 1));
+        assertThat(view.lookUp(NEAR_FUTURE_KEY)).isEqualTo(new KeyRange(2, 2));
+    }
+
+    @Test
+    void questionsAboutWhatIsInMemoryReadNoFile(@TempDir Path another) {
+        var history = new History(ChainHead.EMPTY);
+        var traffic = new RandomTraffic(new SplittableRandom(1), 5);
+        try (var live = EventIndex.openWithoutFlushing(
+                another, IndexOptions.TINY.withMemoryBytes(1 << 20), () -> ALL, ChainHead.EMPTY)) {
+            while (live.view().memoryStart() == 0) {
+                live.add(traffic.commitTo(history));
+                live.flusher().flushOne(new SplittableRandom(1));
+            }
+            IndexView recent = live.view();
+            assertThat(recent.memoryStart()).isLessThan(live.flushedThrough());
+            long readsBefore = live.fileReads();
+
+            for (int n = 0; n < 500; n++) {
+                recent.count(traffic.query(), recent.memoryStart(), ALL);
+                recent.find(traffic.query(), recent.memoryStart(), ALL, n % 2 == 0, 1000);
+                String key = traffic.newKey();
+                if (!recent.keyMayBeOnDisk(key)) recent.lookUp(key);
+            }
+
+            assertThat(live.fileReads()).isEqualTo(readsBefore);
+        }
+    }
+}
