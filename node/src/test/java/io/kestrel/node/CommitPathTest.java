@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.index.EventIndex;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
@@ -8,6 +9,12 @@ import io.kestrel.log.EncodedAppend;
 import io.kestrel.log.LogEntry;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
@@ -15,6 +22,7 @@ import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.node.ScriptedConsensus.Proposal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,13 +34,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import io.kestrel.model.AppendResult.BrokenClause;
-import io.kestrel.model.AppendResult.Committed;
-import io.kestrel.model.AppendResult.Conflict;
-import io.kestrel.model.AppendResult.Invalid;
-import io.kestrel.model.AppendResult.Refused;
-import io.kestrel.model.AppendResult.Unknown;
-import io.kestrel.node.ScriptedConsensus.Proposal;
 
 /** Why a seat is never sold twice, one hazard at a time. */
 class CommitPathTest {
@@ -49,7 +50,9 @@ class CommitPathTest {
     }
 
     @AfterEach
-    void stop() { node.close(); }
+    void stop() {
+        node.close();
+    }
 
     @Test
     void rivalsInOneBatchHaveOneWinner() throws InterruptedException {
@@ -131,7 +134,8 @@ class CommitPathTest {
         node.close();
         EventIndex.destroy(folder.resolve("index"));
         restart(NodeSize.tiny());
-        assertThat(node.events()).containsExactly(boBuys.events().getFirst(), adaBuys.events().getFirst());
+        assertThat(node.events())
+                .containsExactly(boBuys.events().getFirst(), adaBuys.events().getFirst());
     }
 
     @Test
@@ -157,18 +161,25 @@ class CommitPathTest {
         for (int fan = 0; fan < 200; fan++) crowd.add(node.send(buy("seat:B" + fan % 100, "fan:" + fan)));
         var late = node.send(buy("seat:A1", "fan:bo"));
         ScriptedNode.await(() -> node.store().status().head().value() > 10);
-        assertThat(node.send(buy("seat:C1", "fan:cy"), BRIEFLY).join()).as("the window is full").isInstanceOf(Refused.class);
+        assertThat(node.send(buy("seat:C1", "fan:cy"), BRIEFLY).join())
+                .as("the window is full")
+                .isInstanceOf(Refused.class);
         node.node.state().indexer().hold(false);
 
         assertThat(late.join()).isEqualTo(conflictAt(1));
-        assertThat(crowd.stream().map(CompletableFuture::join).filter(Committed.class::isInstance)).hasSize(100);
+        assertThat(crowd.stream().map(CompletableFuture::join).filter(Committed.class::isInstance))
+                .hasSize(100);
         assertThat(node.events()).hasSize(101);
     }
 
     @Test
     void whatWasAppliedIsServedThoughTheDiskStillHoldsADeposedLeadersEvents() {
         consensus.stepDown();
-        node.node.state().log().append(List.of(new LogEntry(1, 1, LogEntry.Kind.BATCH, batchOfAnotherLeader(Event.of("NeverCommitted")))));
+        node.node
+                .state()
+                .log()
+                .append(List.of(
+                        new LogEntry(1, 1, LogEntry.Kind.BATCH, batchOfAnotherLeader(Event.of("NeverCommitted")))));
         consensus.diskStalled = true;
         Event real = Event.of("Sold", "seat:A1").withData("x".repeat(10_000));
         consensus.commit(batchOfAnotherLeader(real));
@@ -185,16 +196,21 @@ class CommitPathTest {
         Append sale = Append.of(Event.of("Sold", "seat:A1", "fan:ada")).withKey("order-1");
         node.committingAtOnce().commit(sale);
 
-        assertThat(node.commit(Append.of(Event.of("Sold", "fan:ada", "seat:A1")).withKey("order-1"))).isEqualTo(new Committed(Position.of(1), Position.of(1), true));
-        assertThat(node.send(Append.of(Event.of("Sold", "seat:A1", "fan:bo")).withKey("order-1")).join())
-                .isInstanceOfSatisfying(Invalid.class, invalid -> assertThat(invalid.kind()).isEqualTo(Invalid.Kind.KEY_REUSED));
+        assertThat(node.commit(Append.of(Event.of("Sold", "fan:ada", "seat:A1")).withKey("order-1")))
+                .isEqualTo(new Committed(Position.of(1), Position.of(1), true));
+        assertThat(node.send(Append.of(Event.of("Sold", "seat:A1", "fan:bo")).withKey("order-1"))
+                        .join())
+                .isInstanceOfSatisfying(
+                        Invalid.class, invalid -> assertThat(invalid.kind()).isEqualTo(Invalid.Kind.KEY_REUSED));
     }
 
     @Test
     void onlyALeaderThatHasConfirmedItsHeadCallsAnAfterInvalid() {
         Append ahead = Append.of(Event.of("Sold")).onlyIf(Clause.noneAfter(Query.ALL, Position.of(7)));
 
-        assertThat(node.send(ahead).join()).isInstanceOfSatisfying(Invalid.class, invalid -> assertThat(invalid.field()).isEqualTo("condition[0].after"));
+        assertThat(node.send(ahead).join())
+                .isInstanceOfSatisfying(
+                        Invalid.class, invalid -> assertThat(invalid.field()).isEqualTo("condition[0].after"));
         consensus.hasMajority = false;
         assertThat(node.send(ahead, BRIEFLY).join()).isInstanceOf(Refused.class);
     }
@@ -205,7 +221,8 @@ class CommitPathTest {
         node.committingAtOnce().commit(first);
         node.commit(buy("seat:A2", "fan:cy"));
 
-        Conflict conflict = (Conflict) node.send(buy("seat:A1", "fan:bo").askingForMissed()).join();
+        Conflict conflict =
+                (Conflict) node.send(buy("seat:A1", "fan:bo").askingForMissed()).join();
 
         AppendResult.Missed missed = Objects.requireNonNull(conflict.missed());
         assertThat(missed.events()).extracting(StoredEvent::event).isEqualTo(first.events());
@@ -215,11 +232,13 @@ class CommitPathTest {
     @Test
     void aGreedyClientIsRefusedWhileAModestOneStillGetsIn() throws InterruptedException {
         Event large = Event.of("Upload").withData("x".repeat(1 << 20));
-        List<CompletableFuture<AppendResult>> greedy = Stream.generate(() -> node.send(Append.of(large))).limit(40).toList();
+        List<CompletableFuture<AppendResult>> greedy =
+                Stream.generate(() -> node.send(Append.of(large))).limit(40).toList();
         assertThat(greedy.getLast().join()).isInstanceOf(Refused.class);
 
         var modest = node.store().append(Group.of(buy("seat:A1", "fan:ada")), Caller.within(2, ScriptedNode.PATIENCE));
-        while (node.events().stream().noneMatch(event -> event.type().equals("Sold"))) consensus.commit(consensus.nextProposal().batch());
+        while (node.events().stream().noneMatch(event -> event.type().equals("Sold")))
+            consensus.commit(consensus.nextProposal().batch());
 
         assertThat(modest.join()).hasOnlyElementsOfType(Committed.class);
     }
@@ -241,11 +260,20 @@ class CommitPathTest {
         consensus = node.consensus;
     }
 
-    private static Append buy(String seat, String fan) { return Append.of(Event.of("Sold", seat, fan)).onlyIf(Clause.noneEver(Query.tagged(seat))); }
+    private static Append buy(String seat, String fan) {
+        return Append.of(Event.of("Sold", seat, fan)).onlyIf(Clause.noneEver(Query.tagged(seat)));
+    }
 
-    private static byte[] batchOfAnotherLeader(Event event) { return Batch.seal(ChainHead.EMPTY, 9, 0, List.of(EncodedAppend.of(Keys.next(), List.of(event)))).bytes(); }
+    private static byte[] batchOfAnotherLeader(Event event) {
+        return Batch.seal(ChainHead.EMPTY, 9, 0, List.of(EncodedAppend.of(Keys.next(), List.of(event))))
+                .bytes();
+    }
 
-    private static Committed committedAt(long position) { return new Committed(Position.of(position), Position.of(position), false); }
+    private static Committed committedAt(long position) {
+        return new Committed(Position.of(position), Position.of(position), false);
+    }
 
-    private static Conflict conflictAt(long position) { return new Conflict(new BrokenClause(0, Position.of(position))); }
+    private static Conflict conflictAt(long position) {
+        return new Conflict(new BrokenClause(0, Position.of(position)));
+    }
 }

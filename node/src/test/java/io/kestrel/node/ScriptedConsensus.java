@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.Listener;
 import io.kestrel.log.LogEntry;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /** A cluster's worth of consensus in the test's hands: it decides which proposals commit, and when the disk has them. */
 final class ScriptedConsensus implements Consensus {
     record Proposal(byte[] batch, Runnable onDropped) {}
@@ -42,7 +44,9 @@ final class ScriptedConsensus implements Consensus {
         this.durableIndex = index;
     }
 
-    Proposal nextProposal() throws InterruptedException { return Objects.requireNonNull(proposals.poll(60, TimeUnit.SECONDS), "nothing was proposed"); }
+    Proposal nextProposal() throws InterruptedException {
+        return Objects.requireNonNull(proposals.poll(60, TimeUnit.SECONDS), "nothing was proposed");
+    }
 
     synchronized void commit(byte[] batch) {
         unwritten.add(new LogEntry(++index, term, LogEntry.Kind.BATCH, batch));
@@ -72,13 +76,15 @@ final class ScriptedConsensus implements Consensus {
         listener().onLeaderStop();
     }
 
-    void lead() {
+    synchronized void lead() {
         term++;
         leading = true;
         listener().onLeaderStart(term);
     }
 
-    private Listener listener() { return Objects.requireNonNull(listener); }
+    private Listener listener() {
+        return Objects.requireNonNull(listener);
+    }
 
     @Override
     public void start(Listener started) {
@@ -102,55 +108,89 @@ final class ScriptedConsensus implements Consensus {
     }
 
     @Override
-    public CompletableFuture<Long> confirmLeadership() { return hasMajority ? CompletableFuture.completedFuture(durableIndex) : new CompletableFuture<>(); }
+    public CompletableFuture<Long> confirmLeadership() {
+        return hasMajority ? CompletableFuture.completedFuture(durableIndex) : new CompletableFuture<>();
+    }
 
     @Override
-    public long bootIndex() { return log.lastIndex(); }
+    public long bootIndex() {
+        return log.lastIndex();
+    }
 
     @Override
-    public boolean confirmed() { return true; }
+    public boolean confirmed() {
+        return true;
+    }
 
     @Override
-    public long durableIndex() { return durableIndex; }
+    public long durableIndex() {
+        return durableIndex;
+    }
 
     @Override
-    public NodeStatus.Role role() { return leading ? NodeStatus.Role.LEADER : NodeStatus.Role.FOLLOWER; }
+    public NodeStatus.Role role() {
+        return leading ? NodeStatus.Role.LEADER : NodeStatus.Role.FOLLOWER;
+    }
 
     @Override
-    public long term() { return term; }
+    public long term() {
+        return term;
+    }
 
     @Override
-    public @Nullable Member leader() { return leading ? self : null; }
+    public @Nullable Member leader() {
+        return leading ? self : null;
+    }
 
     @Override
-    public List<Member> members() { return List.of(self); }
+    public List<Member> members() {
+        return List.of(self);
+    }
 
     @Override
-    public @Nullable UUID history() { return null; }
+    public @Nullable UUID history() {
+        return null;
+    }
 
     @Override
-    public @Nullable String waitingFor() { return null; }
+    public @Nullable String waitingFor() {
+        return null;
+    }
 
     @Override
-    public Map<String, Object> details() { return Map.of(); }
+    public Map<String, Object> details() {
+        return Map.of();
+    }
 
     @Override
-    public CompletableFuture<UUID> found() { return notScripted(); }
+    public CompletableFuture<UUID> found() {
+        return notScripted();
+    }
 
     @Override
-    public CompletableFuture<Void> addVoter(String id, String peerAddress) { return notScripted(); }
+    public CompletableFuture<Void> addVoter(String id, String peerAddress) {
+        return notScripted();
+    }
 
     @Override
-    public CompletableFuture<Void> removeVoter(String id) { return notScripted(); }
+    public CompletableFuture<Void> removeVoter(String id) {
+        return notScripted();
+    }
 
     @Override
-    public CompletableFuture<Void> transferLeadership(@Nullable String id) { return notScripted(); }
+    public CompletableFuture<Void> transferLeadership(@Nullable String id) {
+        return notScripted();
+    }
 
     @Override
-    public CompletableFuture<Void> vouch() { return notScripted(); }
+    public CompletableFuture<Void> vouch() {
+        return notScripted();
+    }
 
     @Override
     public void close() {}
 
-    private static <T> CompletableFuture<T> notScripted() { return CompletableFuture.failedFuture(new UnsupportedOperationException()); }
+    private static <T> CompletableFuture<T> notScripted() {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
 }

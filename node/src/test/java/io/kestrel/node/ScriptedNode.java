@@ -1,10 +1,12 @@
 package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
@@ -23,7 +25,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import io.kestrel.model.AppendResult.Committed;
 
 /** A real node, with a real log and index at their smallest sizes, on a {@link ScriptedConsensus}. */
 final class ScriptedNode implements AutoCloseable {
@@ -33,13 +34,19 @@ final class ScriptedNode implements AutoCloseable {
     final ScriptedConsensus consensus;
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
-    ScriptedNode(Path folder) { this(folder, NodeSize.tiny()); }
+    ScriptedNode(Path folder) {
+        this(folder, NodeSize.tiny());
+    }
 
     ScriptedNode(Path folder, NodeSize size) {
         Member self = new Member("n1", "127.0.0.1:0", "", "", true);
-        NodeConfig config = NodeConfig.of(PeerOptions.of("test", self, self.peerAddress()), ConsensusOptions.of(folder, Map.of("n1", self.peerAddress())));
+        NodeConfig config = NodeConfig.of(
+                PeerOptions.of("test", self, self.peerAddress()),
+                ConsensusOptions.of(folder, Map.of("n1", self.peerAddress())));
         AtomicReference<ScriptedConsensus> scripted = new AtomicReference<>();
-        node = KestrelNode.start(config.withSize(size).withOnFatal(fatal::add), (_, log, _, _) -> scripted.updateAndGet(_ -> new ScriptedConsensus(log, self)));
+        node = KestrelNode.start(
+                config.withSize(size).withOnFatal(fatal::add),
+                (_, log, _, _) -> scripted.updateAndGet(_ -> new ScriptedConsensus(log, self)));
         consensus = Objects.requireNonNull(scripted.get());
         await(() -> store().status().ready());
     }
@@ -49,19 +56,35 @@ final class ScriptedNode implements AutoCloseable {
         return this;
     }
 
-    EventStore store() { return node.store(); }
+    EventStore store() {
+        return node.store();
+    }
 
-    CompletableFuture<AppendResult> send(Append append) { return send(append, PATIENCE); }
+    CompletableFuture<AppendResult> send(Append append) {
+        return send(append, PATIENCE);
+    }
 
-    CompletableFuture<AppendResult> send(Append append, Duration timeout) { return store().append(Group.of(append), Caller.within(1, timeout)).thenApply(List::getFirst); }
+    CompletableFuture<AppendResult> send(Append append, Duration timeout) {
+        return store().append(Group.of(append), Caller.within(1, timeout)).thenApply(List::getFirst);
+    }
 
-    Committed commit(Append append) { return (Committed) send(append).join(); }
+    Committed commit(Append append) {
+        return (Committed) send(append).join();
+    }
 
-    ReadResult read(Selection... selections) { return store().read(Read.of(selections), caller()).join(); }
+    ReadResult read(Selection... selections) {
+        return store().read(Read.of(selections), caller()).join();
+    }
 
-    List<Event> events() { return read(Selection.events(Query.ALL)).first().events().stream().map(StoredEvent::event).toList(); }
+    List<Event> events() {
+        return read(Selection.events(Query.ALL)).first().events().stream()
+                .map(StoredEvent::event)
+                .toList();
+    }
 
-    static Caller caller() { return Caller.within(1, PATIENCE); }
+    static Caller caller() {
+        return Caller.within(1, PATIENCE);
+    }
 
     static void await(BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();

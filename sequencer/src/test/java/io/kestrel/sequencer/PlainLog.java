@@ -1,6 +1,7 @@
 package io.kestrel.sequencer;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -10,16 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import io.kestrel.model.AppendResult.Committed;
 
 /** The contract's model, by scanning a list. It is both the index that the sequencer is given and its judge. */
 public final class PlainLog {
     private final List<Event> events = new ArrayList<>();
     private final Map<String, Committed> keys = new HashMap<>();
 
-    public long head() { return events.size(); }
+    public long head() {
+        return events.size();
+    }
 
-    public Event event(long position) { return events.get((int) position - 1); }
+    public Event event(long position) {
+        return events.get((int) position - 1);
+    }
 
     public Committed add(Append append) {
         Position first = Position.of(head() + 1);
@@ -33,23 +37,35 @@ public final class PlainLog {
         keys.values().removeIf(committed -> committed.last().value() > position);
     }
 
-    public long count(Query query, long after, long through) { return matches(query, after, through).count(); }
+    public long count(Query query, long after, long through) {
+        return matches(query, after, through).count();
+    }
 
     public History asOf(long head) {
         return new History() {
             @Override
-            public long head() { return head; }
+            public long head() {
+                return head;
+            }
 
             @Override
-            public long count(Query query, long after) { return matches(query, after, head).count(); }
+            public long count(Query query, long after) {
+                return matches(query, after, head).count();
+            }
 
             @Override
-            public long newest(Query query, long after) { return matches(query, after, head).max().orElse(0); }
+            public long newest(Query query, long after) {
+                return matches(query, after, head).max().orElse(0);
+            }
 
             @Override
-            public @Nullable Committed lookUp(String key) { return keys.get(key) instanceof Committed known && known.last().value() <= head ? known : null; }
+            public @Nullable Committed lookUp(String key) {
+                return keys.get(key) instanceof Committed known && known.last().value() <= head ? known : null;
+            }
         };
     }
 
-    private LongStream matches(Query query, long after, long through) { return LongStream.rangeClosed(after + 1, through).filter(position -> query.matches(event(position))); }
+    private LongStream matches(Query query, long after, long through) {
+        return LongStream.rangeClosed(after + 1, through).filter(position -> query.matches(event(position)));
+    }
 }

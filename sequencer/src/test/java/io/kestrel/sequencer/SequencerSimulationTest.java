@@ -1,8 +1,13 @@
 package io.kestrel.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
@@ -19,10 +24,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.kestrel.model.AppendResult.BrokenClause;
-import io.kestrel.model.AppendResult.Committed;
-import io.kestrel.model.AppendResult.Conflict;
-import io.kestrel.model.AppendResult.FailedMember;
 
 /**
  * Resolving, sequencing, committing, indexing and losing batches, interleaved by a seed, with every verdict compared to
@@ -45,7 +46,9 @@ class SequencerSimulationTest {
                 throw new AssertionError("replay with -Dtest=SequencerSimulationTest -Dseed=" + seed, failure);
             }
         });
-        if (Long.getLong("seed") == null) assertThat(seen).contains("committed", "duplicate", "broken", "failed member", "outrun", "full", "turned away");
+        if (Long.getLong("seed") == null)
+            assertThat(seen)
+                    .contains("committed", "duplicate", "broken", "failed member", "outrun", "full", "turned away");
     }
 
     private static final class Run {
@@ -129,7 +132,8 @@ class SequencerSimulationTest {
                     seen.add("broken");
                     assertThat(assertBreaks(group, member, answer)).isLessThanOrEqualTo(certainThrough);
                 }
-                if (answer instanceof Committed at) assertThat(at.last().value()).isLessThanOrEqualTo(certainThrough);
+                if (answer instanceof Committed at)
+                    assertThat(at.last().value()).isLessThanOrEqualTo(certainThrough);
             }
             assertThat(verdict.accepted()).isEqualTo(accepted);
         }
@@ -139,40 +143,62 @@ class SequencerSimulationTest {
             Clause clause = group.clauses(member).get(broken.clause());
             long position = broken.position().value();
             assertThat(clause.query().matches(log.event(position))).isTrue();
-            assertThat(log.count(clause.query(), clause.after().value(), position)).isGreaterThan(clause.tolerate());
+            assertThat(log.count(clause.query(), clause.after().value(), position))
+                    .isGreaterThan(clause.tolerate());
             return position;
         }
 
         private boolean holds(Condition condition) {
-            return condition.clauses().stream().allMatch(clause -> log.count(clause.query(), clause.after().value(), log.head()) <= clause.tolerate());
+            return condition.clauses().stream()
+                    .allMatch(clause ->
+                            log.count(clause.query(), clause.after().value(), log.head()) <= clause.tolerate());
         }
 
         private long groupEndBetween(long least, long most) {
-            List<Long> ends = groupEnds.stream().filter(end -> end >= least && end <= most).toList();
+            List<Long> ends = groupEnds.stream()
+                    .filter(end -> end >= least && end <= most)
+                    .toList();
             return ends.get(random.nextInt(ends.size()));
         }
 
         private Group group() {
             int firstKey = random.nextInt(400);
             if (random.nextInt(4) > 0) return Group.of(append(firstKey));
-            return new Group(condition(), IntStream.range(0, 2 + random.nextInt(3)).mapToObj(i -> append(firstKey + i)).toList());
+            return new Group(
+                    condition(),
+                    IntStream.range(0, 2 + random.nextInt(3))
+                            .mapToObj(i -> append(firstKey + i))
+                            .toList());
         }
 
         private Append append(int key) {
-            List<Event> events = Stream.generate(() -> Event.of(TYPES.get(random.nextInt(TYPES.size())), some(TAGS, 3), Data.EMPTY)).limit(1 + random.nextInt(3)).toList();
+            List<Event> events = Stream.generate(
+                            () -> Event.of(TYPES.get(random.nextInt(TYPES.size())), some(TAGS, 3), Data.EMPTY))
+                    .limit(1 + random.nextInt(3))
+                    .toList();
             return new Append(events, condition(), "key-" + key, false);
         }
 
-        private Condition condition() { return new Condition(Stream.generate(this::clause).limit(random.nextInt(3)).toList()); }
+        private Condition condition() {
+            return new Condition(
+                    Stream.generate(this::clause).limit(random.nextInt(3)).toList());
+        }
 
         private Clause clause() {
-            Query query = new Query(Stream.generate(() -> new Query.Item(some(TYPES, 2), some(TAGS, 2))).limit(random.nextInt(4)).toList());
+            Query query = new Query(Stream.generate(() -> new Query.Item(some(TYPES, 2), some(TAGS, 2)))
+                    .limit(random.nextInt(4))
+                    .toList());
             long after = random.nextBoolean() ? indexed : random.nextLong(indexed + 1);
             // Near the true count, where an error of one changes the answer.
-            long tolerate = random.nextBoolean() ? 0 : Math.max(0, log.count(query, after, log.head()) + random.nextInt(-1, 4));
+            long tolerate =
+                    random.nextBoolean() ? 0 : Math.max(0, log.count(query, after, log.head()) + random.nextInt(-1, 4));
             return new Clause(query, Position.of(after), tolerate);
         }
 
-        private List<String> some(List<String> names, int most) { return random.ints(random.nextInt(most + 1), 0, names.size()).mapToObj(names::get).toList(); }
+        private List<String> some(List<String> names, int most) {
+            return random.ints(random.nextInt(most + 1), 0, names.size())
+                    .mapToObj(names::get)
+                    .toList();
+        }
     }
 }

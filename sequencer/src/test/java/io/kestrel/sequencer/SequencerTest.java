@@ -1,8 +1,13 @@
 package io.kestrel.sequencer;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
@@ -11,10 +16,6 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.kestrel.model.AppendResult.BrokenClause;
-import io.kestrel.model.AppendResult.Committed;
-import io.kestrel.model.AppendResult.Conflict;
-import io.kestrel.model.AppendResult.FailedMember;
 
 class SequencerTest {
     private static final Query PROMO = Query.typeAndTags("Used", "promo:X");
@@ -29,7 +30,9 @@ class SequencerTest {
         Verdict second = admit(Group.of(buy("seat:A1")));
 
         assertThat(second.answers()).containsExactly(broken(0, 1));
-        assertThat(second.restsOn()).as("the conflict is real only if the first sale commits").isEqualTo(1);
+        assertThat(second.restsOn())
+                .as("the conflict is real only if the first sale commits")
+                .isEqualTo(1);
     }
 
     @Test
@@ -37,7 +40,8 @@ class SequencerTest {
         int sold = 0;
         for (int buyer = 0; buyer < 50; buyer++) {
             admit(Group.of(Append.of(Event.of("Returned", "promo:X"))));
-            sold += admit(Group.of(Append.of(Event.of("Used", "promo:X")).onlyIf(new Clause(PROMO, Position.START, 9)))).accepted();
+            sold += admit(Group.of(Append.of(Event.of("Used", "promo:X")).onlyIf(new Clause(PROMO, Position.START, 9))))
+                    .accepted();
         }
         assertThat(sold).isEqualTo(10);
     }
@@ -57,8 +61,15 @@ class SequencerTest {
         Condition shared = Condition.of(Clause.noneEver(Query.ofTypes("Sold")));
         Group group = new Group(shared, List.of(buy("seat:A1"), buy("seat:A2"), buy("seat:A1"), buy("seat:A3")));
 
-        assertThat(admit(group).answers()).containsExactly(committed(1, false), committed(2, false), broken(1, 1), new Conflict(new FailedMember(2)));
-        assertThat(admit(group).answers()).containsExactly(committed(1, true), committed(2, true), new Conflict(new FailedMember(0)), new Conflict(new FailedMember(0)));
+        assertThat(admit(group).answers())
+                .containsExactly(
+                        committed(1, false), committed(2, false), broken(1, 1), new Conflict(new FailedMember(2)));
+        assertThat(admit(group).answers())
+                .containsExactly(
+                        committed(1, true),
+                        committed(2, true),
+                        new Conflict(new FailedMember(0)),
+                        new Conflict(new FailedMember(0)));
     }
 
     @Test
@@ -70,7 +81,8 @@ class SequencerTest {
         small.onIndexed(small.tip());
 
         assertThat(small.hasRoom()).isTrue();
-        assertThatThrownBy(() -> small.admit(new Findings(Group.of(buy("seat:A1"))))).hasMessageContaining("before the window");
+        assertThatThrownBy(() -> small.admit(new Findings(Group.of(buy("seat:A1")))))
+                .hasMessageContaining("before the window");
     }
 
     @Test
@@ -79,11 +91,19 @@ class SequencerTest {
         assertThatThrownBy(() -> admit(Group.of(unchecked))).hasMessageContaining("beyond the findings");
     }
 
-    private Verdict admit(Group group) { return sequencer.admit(new Findings(group).advance(index.asOf(0))); }
+    private Verdict admit(Group group) {
+        return sequencer.admit(new Findings(group).advance(index.asOf(0)));
+    }
 
-    private static Append buy(String seat) { return Append.of(Event.of("Sold", seat)).onlyIf(Clause.noneEver(Query.tagged(seat))); }
+    private static Append buy(String seat) {
+        return Append.of(Event.of("Sold", seat)).onlyIf(Clause.noneEver(Query.tagged(seat)));
+    }
 
-    private static Committed committed(long position, boolean duplicate) { return new Committed(Position.of(position), Position.of(position), duplicate); }
+    private static Committed committed(long position, boolean duplicate) {
+        return new Committed(Position.of(position), Position.of(position), duplicate);
+    }
 
-    private static Conflict broken(int clause, long position) { return new Conflict(new BrokenClause(clause, Position.of(position))); }
+    private static Conflict broken(int clause, long position) {
+        return new Conflict(new BrokenClause(clause, Position.of(position)));
+    }
 }

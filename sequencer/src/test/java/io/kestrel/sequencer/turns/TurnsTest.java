@@ -1,16 +1,17 @@
 package io.kestrel.sequencer.turns;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
+import io.kestrel.sequencer.PlainLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
-import io.kestrel.sequencer.PlainLog;
 
 /** Buyers who read, append on a plain condition and retry the moment they lose, in simulated milliseconds. */
 class TurnsTest {
@@ -41,7 +42,8 @@ class TurnsTest {
         assertThat(winners).hasSize(2000);
         // Each has lost twice before the storm is evident. Without turns it would be 1,000 attempts a sale.
         assertThat(attempts / 2000.0).isLessThan(3.6);
-        for (int place = 0; place < winners.size(); place++) assertThat(Math.abs(winners.get(place).number() - place)).isLessThan(10);
+        for (int place = 0; place < winners.size(); place++)
+            assertThat(Math.abs(winners.get(place).number() - place)).isLessThan(10);
     }
 
     @Test
@@ -79,7 +81,8 @@ class TurnsTest {
         List<Integer> answered = new ArrayList<>();
         Turns<Integer> calm = new Turns<>(100, answered::add);
 
-        for (int loser = 0; loser < 1000; loser++) calm.onLoss(new Loss(PROMO, 1 + loser, loser), loser, Long.MAX_VALUE, loser, 0);
+        for (int loser = 0; loser < 1000; loser++)
+            calm.onLoss(new Loss(PROMO, 1 + loser, loser), loser, Long.MAX_VALUE, loser, 0);
 
         assertThat(answered).hasSize(1000);
         assertThat(calm.isBusy()).isFalse();
@@ -91,7 +94,8 @@ class TurnsTest {
         Turns<Integer> small = new Turns<>(10, answered::add);
         small.onLoss(new Loss(PROMO, 1, 0), 0, Long.MAX_VALUE, 0, 0);
 
-        for (int loser = 0; loser < 100; loser++) small.onLoss(new Loss(PROMO, 2, loser), loser, Long.MAX_VALUE, loser, 0);
+        for (int loser = 0; loser < 100; loser++)
+            small.onLoss(new Loss(PROMO, 2, loser), loser, Long.MAX_VALUE, loser, 0);
 
         assertThat(small.queues()).containsExactly(Map.entry(PROMO, 10));
         assertThat(answered).hasSize(91);
@@ -101,7 +105,8 @@ class TurnsTest {
     void theHottestTagStandsOutAmongAnyNumberOfColdOnes() {
         ConflictRates rates = new ConflictRates(0);
         for (int i = 0; i < 100_000; i++) {
-            rates.record(i % 10 == 0 ? PROMO : Contest.over(new Query.Item(List.of(), List.of("seat:" + i))), i * 10_000L);
+            rates.record(
+                    i % 10 == 0 ? PROMO : Contest.over(new Query.Item(List.of(), List.of("seat:" + i))), i * 10_000L);
         }
 
         Map<Contest, Double> perSecond = rates.perSecond(1000 * MILLI);
@@ -113,7 +118,8 @@ class TurnsTest {
 
     private void arrive(int buyers, IntToLongFunction clientOf, long deadline) {
         open = buyers;
-        for (int number = 0; number < buyers; number++) tryToBuy(new Buyer(number, clientOf.applyAsLong(number), deadline));
+        for (int number = 0; number < buyers; number++)
+            tryToBuy(new Buyer(number, clientOf.applyAsLong(number), deadline));
     }
 
     private void onConflictAnswered(Buyer buyer) {
@@ -142,7 +148,12 @@ class TurnsTest {
             winners.add(buyer);
             open--;
         } else {
-            turns.onLoss(new Loss(PROMO, log.head(), buyer.number()), buyer.client(), buyer.deadline() * MILLI, buyer, now * MILLI);
+            turns.onLoss(
+                    new Loss(PROMO, log.head(), buyer.number()),
+                    buyer.client(),
+                    buyer.deadline() * MILLI,
+                    buyer,
+                    now * MILLI);
         }
     }
 }
