@@ -92,6 +92,7 @@ public final class Timeline implements AutoCloseable {
 
     public synchronized Map<Chart, Map<String, List<Point>>> charts() {
         Map<Chart, Map<String, List<Point>>> charts = new LinkedHashMap<>();
+        for (Chart first : List.of(Chart.RATE, Chart.WAIT)) charts.put(first, new LinkedHashMap<>());
         for (Gauge gauge : gauges) {
             List<Point> points = gauge.points.stream()
                     .filter(point -> point.seconds <= plotsEndSeconds)
@@ -99,6 +100,7 @@ public final class Timeline implements AutoCloseable {
             if (points.stream().allMatch(point -> Double.isNaN(point.value))) continue;
             charts.computeIfAbsent(gauge.chart, chart -> new LinkedHashMap<>()).put(gauge.name, points);
         }
+        charts.values().removeIf(Map::isEmpty);
         return charts;
     }
 

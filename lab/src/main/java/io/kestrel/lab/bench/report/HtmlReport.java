@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.report;
 
 import io.kestrel.lab.bench.measure.Timeline;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -21,11 +22,12 @@ public final class HtmlReport {
 
     private HtmlReport() {}
 
+    /** The latest timeline comes first, since a run begins with its yardstick. */
     public static String render(Report report, Map<String, Timeline> timelines) {
         var html = new HtmlReport();
         html.heading(report);
         html.targets(report.targets());
-        if (report.auditPassed()) timelines.forEach(html::plots);
+        if (report.auditPassed()) new LinkedHashMap<>(timelines).reversed().forEach(html::plots);
         html.figures(report.figures());
         return html.page.append("</html>\n").toString();
     }

@@ -1,0 +1,79 @@
+package io.kestrel.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each scenario at a tiny scale, on real processes. What it measures is not judged here, only that it does. */
+class BenchCommandTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void onSaleRunsTheFloorTheCrowdAndTheAudit() throws IOException {
+        JsonNode result = bench("onsale --scale 0.002 --warm-up 3 --seconds 4");
+
+        assertThat(result.get("p99Ms").fieldNames()).toIterable().containsExactly("hotSale", "hotRefusal", "bystander");
+        assertThat(result.get("hotSold").asInt())
+                .as("the code's uses at this scale")
+                .isEqualTo(20);
+        assertThat(List.of("committedPerSecond", "subscriberLagP99Ms", "floorP99Ms"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+        assertThat(result.has("leaderRssMiB")).isTrue();
+        try (Stream<Path> reports = Files.list(folder.resolve("reports"))) {
+            assertThat(reports.findAny().orElseThrow().resolve("index.html"))
+                    .content()
+                    .contains("<svg")
+                    .doesNotContain("NaN");
+        }
+    }
+
+    @Test
+    void spreadTriesTheRateItIsGiven() throws IOException {
+        JsonNode result = bench("spread --scale 0.002 --nodes 1 --rate 200 --warm-up 1 --seconds 1");
+
+        assertThat(result.has("p99Ms") && result.has("peers")).isTrue();
+    }
+
+    @Test
+    void failoverMeasuresThePauseThatAFrozenLeaderCauses() throws IOException {
+        JsonNode result = bench("failover --scale 0.002 --warm-up 1 --faults pause --times 1");
+
+        assertThat(result.get("longestGapMs").get("pause").asDouble())
+                .as("no election can begin sooner than this")
+                .isGreaterThan(100);
+    }
+
+    private JsonNode bench(String words) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(("bench " + words + " --json").split(" ")));
+        arguments.addAll(List.of(
+                "--dir",
+                folder.resolve("data").toString(),
+                "--reports",
+                folder.resolve("reports").toString()));
+        var out = new StringWriter();
+        var err = new StringWriter();
+        int exitCode = Main.run(new PrintWriter(out), new PrintWriter(err), arguments.toArray(String[]::new));
+
+        assertThat(exitCode).as("%s%s", err, out).isZero();
+        assertThat(folder.resolve("data")).isEmptyDirectory();
+        JsonNode result = new ObjectMapper().readTree(out.toString());
+        assertThat(result.get("scenario").asText()).isEqualTo(arguments.get(1));
+        assertThat(result.get("audit").asText()).isEqualTo("ok");
+        assertThat(result.get("seed").isIntegralNumber()).isTrue();
+        assertThat(result.get("unanswered").asInt()).as("%s", result).isZero();
+        return result;
+    }
+}
