@@ -114,7 +114,7 @@ final class ClusterRoute extends Route {
         if (reviewing) decider.expire(nowNanos);
     }
 
-    /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether any are stalled. */
+    /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether to ask who leads. */
     private boolean reviewAppends(Node node, Exchange exchange) {
         if (exchange.stalledTicks(Call.Kind.APPEND) < APPEND_PATIENCE_TICKS) return false;
         Node better = members.forAppends();
@@ -123,7 +123,7 @@ final class ClusterRoute extends Route {
         int patience = exchange.isSilent() ? 0 : sinceNewLeader;
         List<Call<?>> moved = move(exchange, Call.Kind.APPEND, call -> patience, node);
         if (!moved.isEmpty()) appendRetries.startAfresh(FIRST_WAVE);
-        return true;
+        return !exchange.isSilent();
     }
 
     /** A node that is cut off still answers pings, but cannot reach the head that a read asks for. */

@@ -50,6 +50,7 @@ final class Members {
     /** The leader saves a hop, but any node will pass an append on. */
     @Nullable
     Node forAppends() {
+        if (leader != null && leader.hasFailed()) leader = null;
         return leader != null && leader.isResponsive() ? leader : forReads();
     }
 

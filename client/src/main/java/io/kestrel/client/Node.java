@@ -93,7 +93,12 @@ final class Node {
     }
 
     boolean isShunned() {
-        return route.loop.ticks() < shunnedUntilTick || restTicks > FIRST_REST_TICKS;
+        return route.loop.ticks() < shunnedUntilTick || hasFailed();
+    }
+
+    /** Its connection broke, and it has not answered since. */
+    boolean hasFailed() {
+        return restTicks > FIRST_REST_TICKS;
     }
 
     boolean isResponsive() {
