@@ -2,7 +2,10 @@ package io.kestrel.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -10,23 +13,40 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The threads that clients run on. Any number of clients can share one runtime; each lives on one of its event loops. */
 public final class ClientRuntime implements AutoCloseable {
+    /** Netty's default is a second, during which a rush of new calls would keep every answer unread. */
+    private static final long TASK_QUANTUM_MILLIS = 1;
+
     private final EventLoopGroup group;
     private final List<Loop> loops = new ArrayList<>();
     private final AtomicInteger next = new AtomicInteger();
 
     private ClientRuntime(int threads) {
         boolean epoll = Epoll.isAvailable();
-        group = new MultiThreadIoEventLoopGroup(
-                threads,
-                new DefaultThreadFactory("kestrel-client", true),
-                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        group =
+                new MultiThreadIoEventLoopGroup(
+                        threads,
+                        new DefaultThreadFactory("kestrel-client", true),
+                        epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+                    @Override
+                    protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
+                        return new SingleThreadIoEventLoop(
+                                this,
+                                executor,
+                                io,
+                                Integer.MAX_VALUE,
+                                RejectedExecutionHandlers.reject(),
+                                TASK_QUANTUM_MILLIS);
+                    }
+                };
         for (EventExecutor loop : group) {
             loops.add(new Loop((EventLoop) loop, epoll ? EpollSocketChannel.class : NioSocketChannel.class));
         }

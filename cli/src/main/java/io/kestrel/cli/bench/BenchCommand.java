@@ -7,6 +7,8 @@ import io.kestrel.lab.bench.onsale.Fault;
 import io.kestrel.lab.bench.onsale.OnSaleScenario;
 import io.kestrel.lab.bench.peers.*;
 import io.kestrel.lab.bench.spread.SpreadScenario;
+import io.kestrel.lab.bench.storm.Manner;
+import io.kestrel.lab.bench.storm.StormScenario;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +47,18 @@ public final class BenchCommand {
             @Option(names = "--peers", description = "Measure PostgreSQL, etcd and UmaDB in the same way.")
                     boolean peers) {
         return runner.run(new SpreadScenario(peers ? List.of(new Postgres(), new Etcd(), new UmaDb()) : List.of()));
+    }
+
+    @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")
+    int storm(@Mixin BenchRunner runner) {
+        return runner.run(new StormScenario(Manner.TOLERANT));
+    }
+
+    @Command(name = "storm-plain", description = "The same crowd with plain DCB conditions only.")
+    int stormPlain(
+            @Mixin BenchRunner runner,
+            @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive) {
+        return runner.run(new StormScenario(naive ? Manner.NAIVE : Manner.PLAIN));
     }
 
     @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")

@@ -1,0 +1,102 @@
+package io.kestrel.lab.bench.storm;
+
+import io.kestrel.client.AsyncClient;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.lab.bench.audit.Ledger;
+import io.kestrel.lab.bench.measure.Waits;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Data;
+import io.kestrel.tickets.BoxOffice;
+import io.kestrel.tickets.Order;
+import io.kestrel.tickets.Refusal;
+import io.kestrel.tickets.Rules;
+import io.kestrel.tickets.TicketEvents;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Buyers who each want a seat of their own with the same code, and all arrive at the same moment. */
+final class Crowd {
+    private final Manner manner;
+    private final Rules rules;
+    private final Ledger ledger;
+    private final List<Order> orders = new ArrayList<>();
+    private final Tally tally;
+    private final Waits sales = new Waits();
+    private final Waits refusals = new Waits();
+
+    /** @param name names the show, the code and the fans */
+    Crowd(String name, int buyers, Manner manner, long uses, Ledger ledger, Supplier<Data> data) {
+        this.manner = manner;
+        this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses, manner != Manner.TOLERANT);
+        this.ledger = ledger;
+        this.tally = new Tally(buyers);
+        for (int i = 0; i < buyers; i++) {
+            orders.add(new Order(name + "-" + i, name, List.of(Integer.toString(i)), name, data.get(), null));
+        }
+    }
+
+    /** Returns when everyone has been answered or has run out of patience. */
+    void rush(List<KestrelClient> servers, Duration patience) {
+        long openingNanos = System.nanoTime();
+        tally.open(openingNanos);
+        for (int i = 0; i < servers.size(); i++) {
+            AsyncClient server = servers.get(i).async().withTimeout(patience);
+            admit(server, i, servers.size(), openingNanos, openingNanos + patience.toNanos());
+        }
+        tally.awaitEveryone();
+        if (tally.unanswered() == 0 && tally.sold() != Math.min(orders.size(), rules.usesPerPromo())) {
+            ledger.wrongAnswer("%s buyers were all answered, but bought %s of %s uses"
+                    .formatted(orders.size(), tally.sold(), rules.usesPerPromo()));
+        }
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    Map<String, Waits> waits() {
+        return new TreeMap<>(Map.of("hotSale", sales, "hotRefusal", refusals));
+    }
+
+    /** One buyer a task, so that servers that share a thread take their buyers in the order of the queue outside. */
+    private void admit(AsyncClient server, int buyer, int stride, long openingNanos, long deadlineNanos) {
+        if (buyer >= orders.size()) return;
+        server.executor().execute(() -> {
+            Order order = orders.get(buyer);
+            var outcome = manner == Manner.NAIVE
+                    ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
+                    : new BoxOffice(server, rules).sell(order);
+            outcome.whenComplete((answer, failure) -> {
+                if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
+                else record(buyer, answer, System.nanoTime() - openingNanos);
+                tally.leave();
+            });
+            admit(server, buyer + stride, stride, openingNanos, deadlineNanos);
+        });
+    }
+
+    private void record(int buyer, Outcome<Refusal> outcome, long waitNanos) {
+        switch (outcome) {
+            case Outcome.Accepted<Refusal> sale -> {
+                ledger.acknowledged(sale.committed(), TicketEvents.sold(orders.get(buyer)));
+                sales.answered(waitNanos);
+            }
+            case Outcome.Declined<Refusal> no -> {
+                if (no.reason() != Refusal.PROMO_USED_UP) ledger.wrongAnswer("a new fan with a free seat got " + no);
+                refusals.answered(waitNanos);
+            }
+            case Outcome.Failed<Refusal> failed -> {
+                if (failed.answer() instanceof AppendResult.Unknown)
+                    ledger.inDoubt(TicketEvents.sold(orders.get(buyer)));
+                sales.neverAnswered(1);
+                refusals.neverAnswered(1);
+            }
+        }
+        tally.add(buyer, outcome);
+    }
+}

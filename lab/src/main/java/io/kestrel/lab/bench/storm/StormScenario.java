@@ -1,0 +1,121 @@
+package io.kestrel.lab.bench.storm;
+
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Figures;
+import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.Scenario;
+import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.load.Mix;
+import io.kestrel.lab.bench.load.OnSale;
+import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.load.Payloads;
+import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.measure.Waits;
+import io.kestrel.lab.bench.report.Report;
+import io.kestrel.lab.bench.report.Target;
+import io.kestrel.model.Data;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+
+/** {@code bench storm} and {@code bench storm-plain}. The crowd and the bystanders share the application servers. */
+public final class StormScenario implements Scenario {
+    private static final double BYSTANDER_RATE = 20_000;
+    private static final Duration CALM = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofSeconds(40);
+    private static final int REHEARSALS = 3;
+    private static final Duration REHEARSAL_PATIENCE = Duration.ofSeconds(3);
+
+    private final Manner manner;
+
+    public StormScenario(Manner manner) {
+        this.manner = manner;
+    }
+
+    @Override
+    public String name() {
+        return manner == Manner.TOLERANT ? "storm" : "storm-plain";
+    }
+
+    @Override
+    public void run(Run run) {
+        BenchOptions options = run.options();
+        Duration patience = options.length().orElse(PATIENCE);
+        OnSalePlan plan = options.plan()
+                .withRate(options.rate().orElse(BYSTANDER_RATE * options.scale()))
+                .withSubscribers(0, 0)
+                .lasting(CALM.plus(patience));
+        run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), CALM.plus(patience)), plan.dataBytes());
+
+        try (TestBed bed = TestBed.open(run, "the storm");
+                OnSale sale = OnSale.start(bed, plan)) {
+            List<KestrelClient> servers = sale.servers().clients();
+            var payloads = new Payloads(plan.seed() + 1, plan.dataBytes());
+            var random = new SplittableRandom(plan.seed());
+            Supplier<Data> data = () -> payloads.next(random);
+
+            sale.warmUp();
+            // Smaller crowds on other codes, so that the figures are not those of the JIT compiler.
+            for (int i = 0; i < REHEARSALS; i++) {
+                new Crowd(
+                                bed.idPrefix() + "rehearsal" + i,
+                                plan.crowd() / 5,
+                                manner,
+                                plan.promoUses() / 5,
+                                bed.ledger(),
+                                data)
+                        .rush(servers, REHEARSAL_PATIENCE);
+                Pacer.sleep(plan.warmUp().dividedBy(20));
+            }
+            var crowd = new Crowd(bed.idPrefix() + "storm", plan.crowd(), manner, plan.promoUses(), bed.ledger(), data);
+            long termBefore = bed.status().term();
+
+            Phase before = sale.measure(Collections.min(List.of(CALM, patience)));
+            bed.timeline().mark("storm");
+            Phase during = sale.measure(() -> crowd.rush(servers, patience));
+            sale.stop();
+
+            run.report().figure("elections", bed.status().term() - termBefore).audited(sale.stopAndAudit());
+            report(run.report(), plan, crowd, before, during);
+            Figures.noteFailures(run.report(), sale.meter());
+        }
+    }
+
+    private void report(Report report, OnSalePlan plan, Crowd crowd, Phase before, Phase during) {
+        Tally tally = crowd.tally();
+        double slowdown = during.bystanders().p99Ms() / before.bystanders().p99Ms();
+        Map<String, Waits> groups = new LinkedHashMap<>(crowd.waits());
+        groups.put("bystanderBefore", before.bystanders());
+        groups.put("bystander", during.bystanders());
+
+        report.figure("unanswered", tally.unanswered() + before.unanswered() + during.unanswered())
+                .figure("committedPerSecond", (during.committed() + tally.sold()) / during.seconds())
+                .figure("allAnsweredSeconds", tally.allAnsweredSeconds())
+                .figure("sold", tally.sold())
+                .figure("attemptsPerSale", tally.attemptsPerSale())
+                .figure("conflicts", tally.conflicts())
+                .figure("servedInOrder", tally.servedInOrder())
+                .figure("bystanderSlowdown", slowdown)
+                .figure("cores", during.cores());
+        Figures.addWaits(report, groups);
+
+        if (manner == Manner.NAIVE) {
+            report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses() / 2.0))
+                    .target(Target.atLeast(
+                            "share of pairs served in the order of arrival", tally.servedInOrder(), 0.8));
+        } else {
+            boolean tolerant = manner == Manner.TOLERANT;
+            report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses()))
+                    .target(Target.atMost(
+                            "seconds until all were answered", tally.allAnsweredSeconds(), tolerant ? 0.5 : 5))
+                    .target(Target.atMost("attempts a sale", tally.attemptsPerSale(), tolerant ? 1.1 : 3));
+        }
+        report.target(Target.atMost("bystanders' p99 during, over before", slowdown, 2));
+    }
+}
