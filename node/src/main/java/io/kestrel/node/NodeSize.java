@@ -94,6 +94,17 @@ public record NodeSize(
                 commit.mostHeldConflicts()));
     }
 
+    /** With none, losers take no turns. */
+    public NodeSize withHeldConflicts(int most) {
+        return withCommit(new CommitTuning(
+                commit.window(),
+                commit.admissionBytes(),
+                commit.batchBytes(),
+                commit.batchesInFlight(),
+                commit.batchInterval(),
+                most));
+    }
+
     public NodeSize withBatching(int batchesInFlight, Duration interval) {
         return withCommit(new CommitTuning(
                 commit.window(),

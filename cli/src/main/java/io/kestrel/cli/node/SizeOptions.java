@@ -54,6 +54,13 @@ final class SizeOptions {
     Integer batchIntervalMicros;
 
     @Option(
+            names = "--held-conflicts",
+            paramLabel = "N",
+            description = "Losers on hot tags that may wait for a turn. 0 answers all at once.")
+    @Nullable
+    Integer heldConflicts;
+
+    @Option(
             names = "--subscription-pace-ms",
             paramLabel = "MILLIS",
             description = "The least time between deliveries to a subscriber that keeps up.")
@@ -83,6 +90,7 @@ final class SizeOptions {
                     size.commit().batchesInFlight(),
                     Duration.ofNanos(1000L * atLeast(0, "--batch-interval-micros", batchIntervalMicros)));
         }
+        if (heldConflicts != null) size = size.withHeldConflicts(atLeast(0, "--held-conflicts", heldConflicts));
         if (subscriptionPaceMillis != null)
             size = size.withSubscriptionPace(
                     Duration.ofMillis(atLeast(0, "--subscription-pace-ms", subscriptionPaceMillis)));
