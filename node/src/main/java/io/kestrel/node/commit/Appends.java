@@ -43,8 +43,7 @@ public final class Appends implements AutoCloseable {
         this.admission = new Admission(tuning.admissionBytes());
         this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers, freshHeads::announceQueued);
 
-        Answers answers =
-                new Answers(state.applied(), workers.resolves(), workers.failures(), turns, workers.answers());
+        Answers answers = new Answers(state.applied(), workers.reads(), workers.failures(), turns, workers.answers());
         this.commitLoop = new CommitLoop(
                 tuning,
                 consensus,
@@ -56,12 +55,7 @@ public final class Appends implements AutoCloseable {
                 workers.deadlines(),
                 workers.onFatal());
         this.resolver = new Resolver(
-                state.indexed(),
-                state.applied(),
-                freshHeads,
-                workers.resolves(),
-                workers.failures(),
-                commitLoop::offer);
+                state.indexed(), state.applied(), freshHeads, workers.resolves(), workers.failures(), commitLoop);
 
         Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines());
         this.doorman = new Doorman(state.indexed(), freshHeads, answers, workers.failures(), forwarder::forward);

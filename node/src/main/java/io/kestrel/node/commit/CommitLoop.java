@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
@@ -27,9 +28,10 @@ final class CommitLoop implements AutoCloseable {
     /** While stalled, only a look for appends whose deadline has passed is due. Whatever ends the stall wakes it. */
     private static final long STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** {@link Admission} bounds it. */
+    /** See {@link #isBacklogged()} for its bound. */
     private final Queue<PendingAppend> inbox = new MpscUnboundedArrayQueue<>(4096);
 
+    private final AtomicLong inboxBytes = new AtomicLong();
     private final CommitTuning tuning;
     private final Consensus consensus;
     private final AppliedLog applied;
@@ -67,7 +69,16 @@ final class CommitLoop implements AutoCloseable {
         return epochs;
     }
 
+    /**
+     * Whether appends should wait before they are resolved. Findings go stale in a long queue: the window would outrun
+     * them, they would be resolved again and rejoin the queue, and almost none would ever be sequenced.
+     */
+    boolean isBacklogged() {
+        return inboxBytes.get() >= tuning.batchBytes();
+    }
+
     void offer(PendingAppend resolved) {
+        inboxBytes.addAndGet(resolved.weightBytes);
         inbox.add(resolved);
         loop.signal();
     }
@@ -78,7 +89,7 @@ final class CommitLoop implements AutoCloseable {
     }
 
     private long turn() {
-        while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) inbox.remove();
+        while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) take();
         if (inbox.isEmpty()) return Loop.UNTIL_SIGNALLED;
 
         Epoch epoch = epochs.current();
@@ -105,9 +116,7 @@ final class CommitLoop implements AutoCloseable {
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
-        while (bytes < tuning.batchBytes()
-                && epoch.sequencer.hasRoom()
-                && inbox.poll() instanceof PendingAppend pending) {
+        while (bytes < tuning.batchBytes() && epoch.sequencer.hasRoom() && take() instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
             Verdict verdict = judge(epoch, pending);
             if (verdict == null) continue;
@@ -150,8 +159,14 @@ final class CommitLoop implements AutoCloseable {
             consensus.propose(epoch.term, batch.bytes(), () -> epochs.restart(epoch));
     }
 
+    private @Nullable PendingAppend take() {
+        PendingAppend pending = inbox.poll();
+        if (pending != null) inboxBytes.addAndGet(-pending.weightBytes);
+        return pending;
+    }
+
     private long refuseAll() {
-        while (inbox.poll() instanceof PendingAppend pending) pending.giveUp(Unavailable.leaderChanged());
+        while (take() instanceof PendingAppend pending) pending.giveUp(Unavailable.leaderChanged());
         return Loop.UNTIL_SIGNALLED;
     }
 

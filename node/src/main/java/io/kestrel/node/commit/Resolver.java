@@ -14,19 +14,22 @@ import io.kestrel.node.work.FairPool;
 import io.kestrel.sequencer.Findings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Asks the index about an append's keys and clauses. This is the only step of an append that may read the disk. */
 final class Resolver {
     /** Larger appends go to the pool, so that they cannot hold up an event loop. */
     private static final int MOST_INLINE_BYTES = 16 << 10;
 
+    private static final long BACKLOG_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
     private final IndexedLog indexed;
     private final AppliedLog applied;
     private final FreshHeads freshHeads;
     private final FairPool pool;
     private final Failures failures;
-    private final Consumer<PendingAppend> onResolved;
+    private final CommitLoop commitLoop;
 
     Resolver(
             IndexedLog indexed,
@@ -34,20 +37,20 @@ final class Resolver {
             FreshHeads freshHeads,
             FairPool pool,
             Failures failures,
-            Consumer<PendingAppend> onResolved) {
+            CommitLoop commitLoop) {
         this.indexed = indexed;
         this.applied = applied;
         this.freshHeads = freshHeads;
         this.pool = pool;
         this.failures = failures;
-        this.onResolved = onResolved;
+        this.commitLoop = commitLoop;
     }
 
     /** Never blocks. A decision made from a recent read, with a new key, needs only memory and is done on the spot. */
     void resolve(PendingAppend pending) {
         try {
             IndexView view = indexed.view();
-            if (needsOnlyMemory(pending, view)) advance(pending, view, false);
+            if (!commitLoop.isBacklogged() && needsOnlyMemory(pending, view)) advance(pending, view, false);
             else resolveInPool(pending, false);
         } catch (RuntimeException failure) {
             giveUp(pending, failure);
@@ -75,7 +78,7 @@ final class Resolver {
         long furthestAfter = findings.furthestAfter();
         if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
             if (!findings.isRepeat() && !findings.isDoomed()) pending.encode();
-            onResolved.accept(pending);
+            commitLoop.offer(pending);
         } else if (furthestAfter <= applied.head().position()) {
             resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
         } else if (!headIsConfirmed) {
@@ -100,6 +103,8 @@ final class Resolver {
 
     private void resolveInPool(PendingAppend pending, boolean headIsConfirmed) {
         pool.submit(pending.caller, () -> {
+                    // So under overload the queue forms in the pool, where clients take turns.
+                    while (commitLoop.isBacklogged() && !pending.isAnswered()) LockSupport.parkNanos(BACKLOG_NANOS);
                     if (!pending.isAnswered()) advance(pending, indexed.view(), headIsConfirmed);
                     return pending;
                 })

@@ -61,7 +61,8 @@ public final class Deadlines implements AutoCloseable {
         for (Watched call = arrivals.poll(); call != null; call = arrivals.poll()) watched.add(call);
         long nowNanos = System.nanoTime();
         watched.removeIf(call -> call.isOver(nowNanos));
-        return SWEEP_NANOS;
+        // A long queue is swept less often, so that sweeping it does not add to the overload.
+        return Math.max(SWEEP_NANOS, 4 * (System.nanoTime() - nowNanos));
     }
 
     /** Nothing is left to answer the calls that remain, so their deadlines come now. */
