@@ -131,7 +131,7 @@ final class RequestCheck {
                         member,
                         "was sent and acknowledged with no majority");
             }
-            case Answer.BrokenGuard conflict -> checkConflict(conflict, member);
+            case Answer.BrokenGuard conflict -> checkConflict(conflict, attempt, member);
             case Answer.FailedMember(int blamed) -> {
                 require(Promise.CONFLICT_IS_FINAL, landed[member] == 0, member, "conflicted, yet is in the log");
                 boolean failed = blamed >= 0
@@ -150,7 +150,7 @@ final class RequestCheck {
         }
     }
 
-    private void checkConflict(Answer.BrokenGuard conflict, int member) {
+    private void checkConflict(Answer.BrokenGuard conflict, Fact.Attempt attempt, int member) {
         require(Promise.CONFLICT_IS_FINAL, landed[member] == 0, member, "conflicted, yet is in the log");
         List<Guard> guards = guardsOf(member);
         long position = conflict.position();
@@ -166,7 +166,14 @@ final class RequestCheck {
                 "names a guard that its position does not break");
 
         long keyAt = survey.firstPositionOf(request.members().get(member).key());
-        require(Promise.ONCE, keyAt == 0 || keyAt > position, member, "conflicted in a log that already held its key");
+        if (broken && keyAt != 0 && keyAt <= position) {
+            // A Conflict that is held back may name a newer event than it was decided on, and meanwhile the key is
+            // free.
+            Guard guard = guards.get(conflict.guard());
+            boolean decidedFirst = log.count(guard.filter(), guard.after(), keyAt - 1) > guard.tolerate()
+                    && keyAt > survey.acknowledgedBefore(attempt.call().start());
+            require(Promise.ONCE, decidedFirst, member, "conflicted in a log that already held its key");
+        }
         if (conflict.missed() != null) checkMissed(conflict.missed(), guards, member);
     }
 

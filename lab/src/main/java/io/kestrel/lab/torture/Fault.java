@@ -18,6 +18,7 @@ public enum Fault {
     POWER_LOSS(Reach.ANY),
     POWER_LOSS_EVERYWHERE(Reach.ALL),
     TORN_WRITES(Reach.ANY),
+    TORN_WRITES_EVERYWHERE(Reach.ALL),
     FLIPPED_BIT(Reach.MINORITY_OF_DISKS),
     /** Each node is damaged, in a different place. */
     DAMAGE_EVERYWHERE(Reach.ALL),

@@ -196,9 +196,8 @@ final class Nemesis {
             case PARTIAL_PARTITION -> network.partial(victims);
             case DELAY -> network.delay(victims);
             case LOSS -> network.loss(victims);
-            case POWER_LOSS -> machines.cutPower(victims, false);
-            case POWER_LOSS_EVERYWHERE -> machines.cutPower(victims, dice.percent(40));
-            case TORN_WRITES -> machines.cutPower(victims, true);
+            case POWER_LOSS, POWER_LOSS_EVERYWHERE -> machines.cutPower(victims, false);
+            case TORN_WRITES, TORN_WRITES_EVERYWHERE -> machines.cutPower(victims, true);
             case FLIPPED_BIT -> damage.flipAnywhere(victims);
             case DAMAGE_EVERYWHERE -> damage.flipColdEvents(victims);
             case WIPED_DISK -> machines.wipe(victims);

@@ -63,15 +63,22 @@ record Beaten(PendingAppend pending, List<AppendResult> answers, int member, Bro
     List<AppendResult> answersWithMissed(IndexView view, AppliedLog applied) {
         PageReader reader = new PageReader(view, applied, MOST_MISSED_BYTES);
         TreeMap<Position, StoredEvent> missed = new TreeMap<>();
-        boolean truncated = false;
+        Position completeThrough = Position.END;
         for (Clause clause : pending.group.clauses(member)) {
             Matches matches = reader.select(
                     Selection.events(clause.query()).after(clause.after()).limit(MOST_MISSED_EVENTS));
             for (StoredEvent event : matches.events()) missed.put(event.position(), event);
-            truncated |= matches.truncated();
+            if (!matches.truncated()) continue;
+            Position last = matches.events().isEmpty()
+                    ? clause.after()
+                    : matches.events().getLast().position();
+            if (completeThrough.isAfter(last)) completeThrough = last;
         }
-        return answersWith(
-                new Conflict(broken, new Missed(List.copyOf(missed.values()), Position.of(view.head()), truncated)));
+        // Other clauses' later events would leave a hole, which a client that reads on from the last one never fills.
+        List<StoredEvent> oldest =
+                List.copyOf(missed.headMap(completeThrough, true).values());
+        boolean truncated = !completeThrough.equals(Position.END);
+        return answersWith(new Conflict(broken, new Missed(oldest, Position.of(view.head()), truncated)));
     }
 
     private List<AppendResult> answersWith(Conflict conflict) {

@@ -80,7 +80,7 @@ public record Flip(Path file, int offset, byte damaged, boolean inUse) {
 
     @Override
     public String toString() {
-        return "byte " + offset + " of " + file;
+        return "byte " + offset + " of " + file.subpath(file.getNameCount() - 3, file.getNameCount());
     }
 
     private static Optional<Flip> flip(Path file, Dice dice, boolean inUse, ToIntFunction<byte[]> where) {

@@ -1,0 +1,37 @@
+# How the promises are checked
+
+**The problem.** A store for money needs evidence that faults never change an answer, from a run that anyone can repeat
+with a JDK and no root.
+
+## Judging a history
+
+| Option | Why not, or why |
+|---|---|
+| Search for a linearisation, as Knossos and Porcupine do | Exponential in concurrent calls, and a storm has hundreds. |
+| Audit only the ticket rules in the final log | Blind to wrong reads, false conflicts and a Refused that was applied. |
+| **Judge every answer against the final log** | The store names its own order, and committed events never change. With every event unique, each check is a look-up. |
+
+"What was acknowledged before this call began?" is answered exactly, from the earliest acknowledgement of each position.
+The history is streamed from disk, and only the log is held in memory, as digests and postings.
+
+Two things in the load exist only to give a check teeth. Half of the refused requests are dropped, since a resend would
+hide a Refused that was applied. And odd conditions tolerate about as many events as match already, since otherwise a
+count that is off by one changes no answer.
+
+## Losing power without root
+
+| Option | Why not, or why |
+|---|---|
+| SIGKILL alone | The page cache survives it, so a store that never syncs would pass. |
+| dm-flakey, FUSE, LD_PRELOAD | They need root, or a C compiler. They would see RocksDB's writes, which ours does not. |
+| A file system that holds unsynced writes in the node's memory | A plain kill would then lose them too, and "killed, restarted, then lost power" could not happen. |
+| **A file system that writes through, and keeps undo records on disk** | The harness undoes them from outside, after the kill. Unsynced data outlives the process, as it really does. |
+
+Its syncs are bookkeeping and a random pause of up to 2 ms. Disks are slowed just before a power cut, so that there is
+more to lose.
+
+## The network
+
+iptables needs root, so a TCP proxy stands before each peer port, and tells senders apart by their loopback address.
+A cut holds bytes, and also the news that a connection closed. A one-way cut is harsher than a real one, where TCP
+would soon stall both ways.
