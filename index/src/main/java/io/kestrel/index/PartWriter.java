@@ -76,7 +76,7 @@ final class PartWriter implements AutoCloseable {
         }
     }
 
-    /** Time-ordered keys get a file of their own. It overlaps little that is older, so compaction seldom rewrites it. */
+    /** Time-ordered keys get a file of their own. A look-up skips it by its range alone. */
     private List<String> writeKeys(MemoryPart part, Path folder) throws RocksDBException {
         var out = new Varints.Writer();
         try (var other = new SortedFile(folder.resolve("keys.sst"), database.settings);

@@ -5,6 +5,8 @@ import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
@@ -23,6 +25,10 @@ final class RocksSettings implements AutoCloseable {
     private static final long WRITE_BACK_BYTES = MIB / 2;
 
     private static final long RATE_REFILL_MICROS = 10_000;
+    /** Each file of a flush counts as a run, though a look-up asks only one of them. */
+    private static final int MAX_SORTED_RUNS = 20;
+    /** A run can be cut into several files only if it has a level to itself. */
+    private static final int LEVELS = 24;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
 
@@ -40,14 +46,15 @@ final class RocksSettings implements AutoCloseable {
                 .setMergeOperator(own(new StringAppendOperator("")))
                 .setTableFormatConfig(tableFormat(options))
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setLevelCompactionDynamicLevelBytes(true)
-                .setMaxBytesForLevelBase(256 * MIB)
-                // A flush makes up to five files, so this is every third or fourth flush.
-                .setLevel0FileNumCompactionTrigger(12)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(tiering())
+                .setNumLevels(LEVELS)
+                .setLevel0FileNumCompactionTrigger(MAX_SORTED_RUNS)
                 .setMaxSubcompactions(options.threads())
-                .setTargetFileSizeBase(32 * MIB)
-                .setTargetFileSizeMultiplier(2)
-                .setMaxBackgroundJobs(options.threads() + 1)
+                .setTargetFileSizeBase(128 * MIB)
+                // One job is set aside for memtables. Of the rest, a merge that takes hours must leave one for new
+                // files.
+                .setMaxBackgroundJobs(1 + Math.max(2, options.threads()))
                 .setRateLimiter(own(new RateLimiter(options.compactionBytesPerSecond(), RATE_REFILL_MICROS)))
                 .setBytesPerSync(WRITE_BACK_BYTES)
                 // A start opens only some of the files, however many there are.
@@ -66,6 +73,13 @@ final class RocksSettings implements AutoCloseable {
         ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
         reads = own(new ReadOptions());
         scrubbing = own(new Options()).setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+    }
+
+    private CompactionOptionsUniversal tiering() {
+        return own(new CompactionOptionsUniversal())
+                .setSizeRatio(20)
+                // Almost nothing is ever overwritten, so there is no space to win back by merging everything.
+                .setMaxSizeAmplificationPercent(Integer.MAX_VALUE / 100);
     }
 
     private BlockBasedTableConfig tableFormat(IndexOptions options) {
