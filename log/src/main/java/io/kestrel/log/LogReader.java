@@ -92,6 +92,7 @@ final class LogReader {
     private static @Nullable LogRecord recordAt(FileChannel records, int offset, long index) throws IOException {
         RecordHeader header = headerAt(records, offset, index);
         if (header == null) return null;
+        if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
         byte[] payload = new byte[header.payloadBytes()];
         int read = Disk.read(records, (long) offset + RecordHeader.BYTES, payload, 0);
         if (read < payload.length || !header.vouchesFor(payload)) return null;

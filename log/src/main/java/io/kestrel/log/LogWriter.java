@@ -85,7 +85,7 @@ final class LogWriter implements Closeable {
         synchronized (this) {
             try (mark;
                     tail) {
-                if (failure == null) mark.sync();
+                if (failure == null) mark.settle();
             }
         }
     }

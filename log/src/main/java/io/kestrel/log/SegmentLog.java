@@ -20,18 +20,20 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
-    private static final long ROOM_CHECK_MILLIS = 250;
+    private static final long UPKEEP_MILLIS = 250;
 
     private final Catalog catalog;
     private final LogReader reader;
     private final LogWriter writer;
     private final LogRepair repair;
     private final Room room;
+    private final SyncMark mark;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private final Thread roomWatcher;
+    private final Thread upkeep;
     private volatile Recovery recovery;
 
     private SegmentLog(Path directory, LogOptions options, SyncMark mark) throws IOException {
+        this.mark = mark;
         var tail = new TailRecovery(directory, options.origin());
         room = new Room(directory, options);
         recovery = tail.carryOut(mark, room);
@@ -43,13 +45,13 @@ public final class SegmentLog implements AutoCloseable {
         reader = new LogReader(catalog, damage, options.origin());
         writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
-        roomWatcher = Thread.ofPlatform().daemon().name("log-room").unstarted(this::watchRoom);
+        upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
     }
 
     /** Opens or creates the log. Only its last segment is read. */
     public static SegmentLog open(Path directory, LogOptions options) {
         SegmentLog log = openUnwatched(directory, options);
-        log.roomWatcher.start();
+        log.upkeep.start();
         return log;
     }
 
@@ -162,7 +164,7 @@ public final class SegmentLog implements AutoCloseable {
         closed.countDown();
         try (var _ = catalog.files;
                 writer) {
-            if (roomWatcher.isAlive()) roomWatcher.join();
+            if (upkeep.isAlive()) upkeep.join();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot close the log in " + catalog.directory, e);
         } catch (InterruptedException e) {
@@ -170,13 +172,19 @@ public final class SegmentLog implements AutoCloseable {
         }
     }
 
-    private void watchRoom() {
+    /** What the log's own thread does a few times a second. */
+    void keepUp() throws IOException {
+        room.check();
+        mark.settle();
+    }
+
+    private void keepUpUntilClosed() {
         try {
-            while (!closed.await(ROOM_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+            while (!closed.await(UPKEEP_MILLIS, TimeUnit.MILLISECONDS)) {
                 try {
-                    room.check();
+                    keepUp();
                 } catch (IOException e) {
-                    LOG.warn("Cannot tell how much room {} has: {}", catalog.directory, e.toString());
+                    LOG.warn("Cannot look after the log in {}: {}", catalog.directory, e.toString());
                 }
             }
         } catch (InterruptedException e) {

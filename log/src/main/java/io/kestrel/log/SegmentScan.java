@@ -55,6 +55,12 @@ final class SegmentScan {
         return holes;
     }
 
+    /** Null if damage hides it. */
+    @Nullable
+    ChainHead chainAtEnd() {
+        return holes.isEmpty() || holes.getLast().endOffset() != Hole.OPEN ? chain : null;
+    }
+
     /** The highest entry that some record says had been synced. */
     long syncedThrough() {
         return syncedThrough;

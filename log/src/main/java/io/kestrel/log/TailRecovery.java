@@ -88,6 +88,7 @@ final class TailRecovery {
         }
         Disk.syncDirectory(directory);
         mark.raiseTo(tip.index());
+        mark.settle();
         return new Recovery(note.read(), losesSyncedEntries() ? 0 : cutBytes);
     }
 

@@ -1,0 +1,87 @@
+package io.kestrel.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.memory.MemoryDisk;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class LogRepairTest {
+    private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(1 << 20);
+
+    private final MemoryDisk disk = new MemoryDisk(new SplittableRandom(1));
+    private final ExpectedLog expected = new ExpectedLog(ChainHead.EMPTY, new SplittableRandom(2));
+    private final List<LogEntry> entries = expected.grow(40);
+
+    @Test
+    void twoReplicasDamagedInDifferentPlacesHealEachOther() throws IOException {
+        try (var a = reopenedWith("/a", entries, zeros(1000, 3000));
+                var b = reopenedWith("/b", entries, zeros(6000, 8000))) {
+            assertThat(a.recovery().mayHaveLostAcknowledgedData()).isFalse();
+            assertThat(a.repair().damagedSegments()).containsExactly(1L);
+            assertThat(expected.unreadableIn(a)).isPositive();
+            assertThat(LogCheck.of(disk.path("/a"), ChainHead.EMPTY, bytes -> {})
+                            .problems())
+                    .isNotEmpty();
+
+            a.repair().repair(1, from(b));
+            b.repair().repair(1, from(a));
+
+            expected.assertHeldBy(a);
+            expected.assertHeldBy(b);
+            assertThat(disk.filesIn(disk.path("/a/damaged"))).isNotEmpty();
+            assertThat(LogCheck.of(disk.path("/a"), ChainHead.EMPTY, bytes -> {})
+                            .problems())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aReplicaWithAnotherHistoryIsNoSource() {
+        List<LogEntry> others = new ExpectedLog(ChainHead.EMPTY, new SplittableRandom(3)).grow(40);
+        try (var a = reopenedWith("/a", entries, zeros(1000, 3000));
+                var stranger = reopenedWith("/b", others, bytes -> bytes)) {
+            LogRepair.Outcome outcome = a.repair().repair(1, from(stranger));
+            assertThat(outcome.repairedEntries()).isZero();
+            assertThat(a.repair().repair(1, (first, last, anchor) -> others.subList((int) first - 1, (int) last)))
+                    .isEqualTo(outcome);
+            assertThat(a.repair().damagedSegments()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void aLossIsReportedUntilItIsForgotten() {
+        reopenedWith("/a", entries, bytes -> Arrays.copyOf(bytes, 3000)).close();
+        try (var log = SegmentLog.openUnwatched(disk.path("/a"), OPTIONS)) {
+            assertThat(log.recovery().lostThroughIndex()).isEqualTo(40);
+            log.forgetLoss();
+        }
+        try (var log = SegmentLog.openUnwatched(disk.path("/a"), OPTIONS)) {
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+        }
+    }
+
+    private SegmentLog reopenedWith(String folder, List<LogEntry> content, Function<byte[], byte @Nullable []> injury) {
+        try (var log = SegmentLog.openUnwatched(disk.path(folder), OPTIONS)) {
+            log.append(content);
+        }
+        disk.tamper(new Segment(1, 1).file(disk.path(folder)), injury);
+        return SegmentLog.openUnwatched(disk.path(folder), OPTIONS);
+    }
+
+    private static Function<byte[], byte @Nullable []> zeros(int from, int to) {
+        return bytes -> {
+            Arrays.fill(bytes, from, to, (byte) 0);
+            return bytes;
+        };
+    }
+
+    private static EntrySource from(SegmentLog peer) {
+        return (first, last, anchor) -> peer.repair().entriesFor(first, last, anchor, 1000);
+    }
+}

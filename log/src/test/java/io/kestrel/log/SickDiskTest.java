@@ -1,0 +1,143 @@
+package io.kestrel.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.model.Event;
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class SickDiskTest {
+    private static final LogOptions OPTIONS = LogOptions.tiny();
+
+    private final MemoryDisk disk = new MemoryDisk(new SplittableRandom(1));
+    private final Path directory = disk.path("/log");
+    private final ExpectedLog expected = new ExpectedLog(ChainHead.EMPTY, new SplittableRandom(2));
+
+    @Test
+    void aFailedSyncIsNeverTriedAgain() {
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            List<LogEntry> entries = expected.grow(1);
+            disk.failNextSync();
+            assertThatThrownBy(() -> log.append(entries)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> log.append(entries)).hasMessageContaining("an earlier write");
+            assertThat(log.lastIndex()).isZero();
+        }
+    }
+
+    @Test
+    void aDiskThatFillsAtASegmentChangeDelaysTheAppendAndNoMore() {
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS.withSegmentBytes(1))) {
+            log.append(expected.grow(3));
+            disk.setFull(true);
+            var append = appendUntilItWaits(log);
+            assertThat(log.pendingWriteNanos()).isPositive();
+
+            disk.setFull(false);
+            append.join();
+            assertThat(log.pendingWriteNanos()).isZero();
+            expected.assertHeldBy(log);
+        }
+    }
+
+    @Test
+    void aFullDiskBlocksNeitherAStopNorAStart() {
+        var log = SegmentLog.openUnwatched(directory, OPTIONS.withSegmentBytes(1));
+        log.append(expected.grow(3));
+        disk.setFull(true);
+        var append = appendUntilItWaits(log);
+        log.close();
+        assertThatThrownBy(append::join).hasCauseInstanceOf(UncheckedIOException.class);
+        expected.truncateAfter(3);
+
+        try (var restarted = SegmentLog.open(directory, OPTIONS)) {
+            assertThat(restarted.hasRoom()).isFalse();
+            assertThat(restarted.recovery().mayHaveLostAcknowledgedData()).isFalse();
+            assertThat(restarted.head()).isEqualTo(expected.head());
+            disk.setFull(false);
+            await(restarted::hasRoom);
+            assertThat(disk.filesIn(directory)).contains(directory.resolve("reserve"));
+        }
+    }
+
+    @Test
+    void aLongLogIsOpenedFromItsLastSegmentAndReadWithFewFiles() {
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            log.append(expected.grow(2000));
+        }
+        assertThat(disk.openFiles()).isZero();
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            assertThat(disk.bytesRead()).isLessThan(4L * OPTIONS.segmentBytes());
+            expected.assertHeldBy(log);
+            assertThat(disk.openFiles()).isLessThanOrEqualTo(OPTIONS.openFiles() + 2);
+        }
+    }
+
+    @Test
+    void oneOldEventIsReadWithoutItsBatch() {
+        var append = EncodedAppend.of(
+                "key", Collections.nCopies(1000, Event.of("Sold", "seat:1").withData("x".repeat(300))));
+        Batch batch = Batch.seal(ChainHead.EMPTY, 1, 1, List.of(append));
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            log.append(List.of(
+                    new LogEntry(1, 1, LogEntry.Kind.BATCH, batch.bytes()),
+                    new LogEntry(2, 1, LogEntry.Kind.NO_OP, new byte[0])));
+        }
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            long before = disk.bytesRead();
+            assertThat(log.event(500)).isEqualTo(batch.event(500));
+            assertThat(disk.bytesRead() - before).isLessThan(400);
+        }
+    }
+
+    @Test
+    void aCheckedFileIsOldOrNewAfterACrashAndNeverSilentlyWrong() throws IOException {
+        Disk.createDirectory(directory);
+        var file = new CheckedFile(directory.resolve("vote"), 1);
+        assertThat(file.read()).isEmpty();
+        for (int steps = 0; steps < 200; steps++) {
+            file.write(new byte[] {1});
+            disk.crashAfter(steps % 8);
+            try {
+                file.write(new byte[] {2, 2});
+            } catch (MemoryDisk.Crash crash) {
+                // Either content is right.
+            }
+            disk.calm();
+            disk.losePower();
+            assertThat(Arrays.toString(file.read().orElseThrow())).isIn("[1]", "[2, 2]");
+        }
+        assertThatThrownBy(() -> new CheckedFile(directory.resolve("vote"), 2).read())
+                .isInstanceOf(StartupException.class);
+        disk.tamper(directory.resolve("vote"), bytes -> Arrays.copyOf(bytes, bytes.length - 1));
+        assertThatThrownBy(file::read).isInstanceOf(DamagedFileException.class);
+    }
+
+    private CompletableFuture<Void> appendUntilItWaits(SegmentLog log) {
+        List<LogEntry> entries = expected.grow(2);
+        var append = CompletableFuture.runAsync(() -> log.append(entries), task -> new Thread(task).start());
+        await(() -> !log.hasRoom());
+        assertThat(append).isNotDone();
+        return append;
+    }
+
+    private static void await(BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (!condition.getAsBoolean()) {
+            assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+}
