@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class DamageList {
     private final ConcurrentSkipListSet<Long> segments = new ConcurrentSkipListSet<>();
     private final AtomicLong rebuiltSidecars = new AtomicLong();
+    private volatile long brokenAtIndex;
     private volatile Runnable listener = () -> {};
 
     void onDamage(Runnable newListener) {
@@ -16,6 +17,21 @@ final class DamageList {
 
     void add(Segment segment) {
         if (segments.add(segment.firstIndex())) listener.run();
+    }
+
+    void note(SegmentScan scan) {
+        if (!scan.holes().isEmpty()) add(scan.table().segment());
+        noteBreak(scan.brokenAtIndex());
+    }
+
+    void noteBreak(long index) {
+        if (index == 0) return;
+        brokenAtIndex = index;
+        listener.run();
+    }
+
+    long brokenAtIndex() {
+        return brokenAtIndex;
     }
 
     void remove(long firstIndex) {

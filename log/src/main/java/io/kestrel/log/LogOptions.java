@@ -11,7 +11,16 @@ package io.kestrel.log;
  * @param origin what the first batch follows; only tests begin anywhere but {@link ChainHead#EMPTY}
  */
 public record LogOptions(
-        int segmentBytes, int openFiles, int prepareBytes, int reserveBytes, long minFreeBytes, ChainHead origin) {
+        int segmentBytes,
+        int openFiles,
+        int prepareBytes,
+        int reserveBytes,
+        long minFreeBytes,
+        Scrubbing scrubbing,
+        ChainHead origin) {
+    /** How fast a node rereads its files to find damage, and how long it rests after each pass over them. */
+    public record Scrubbing(long bytesPerSecond, Duration rest) {}
+
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
     public LogOptions {
@@ -22,33 +31,45 @@ public record LogOptions(
     }
 
     public static LogOptions defaults() {
-        return new LogOptions(128 << 20, 1024, 256 << 10, 4 << 20, 64 << 20, ChainHead.EMPTY);
+        return new LogOptions(
+                128 << 20,
+                1024,
+                256 << 10,
+                4 << 20,
+                64 << 20,
+                new Scrubbing(16 << 20, Duration.ofSeconds(5)),
+                ChainHead.EMPTY);
     }
 
     /** Small enough that a few appends cross every boundary. */
     public static LogOptions tiny() {
-        return new LogOptions(4096, 8, 1024, 4096, 0, ChainHead.EMPTY);
+        return new LogOptions(4096, 8, 1024, 4096, 0, new Scrubbing(128 << 20, Duration.ofSeconds(1)), ChainHead.EMPTY);
     }
 
     public LogOptions withSegmentBytes(int bytes) {
-        return new LogOptions(bytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, origin);
+        return new LogOptions(bytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, origin);
     }
 
     public LogOptions withOpenFiles(int files) {
-        return new LogOptions(segmentBytes, files, prepareBytes, reserveBytes, minFreeBytes, origin);
+        return new LogOptions(segmentBytes, files, prepareBytes, reserveBytes, minFreeBytes, scrubbing, origin);
     }
 
     public LogOptions withPrepareBytes(int bytes) {
-        return new LogOptions(segmentBytes, openFiles, bytes, reserveBytes, minFreeBytes, origin);
+        return new LogOptions(segmentBytes, openFiles, bytes, reserveBytes, minFreeBytes, scrubbing, origin);
     }
 
     public LogOptions withRoom(int reserve, long minFree) {
-        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserve, minFree, origin);
+        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserve, minFree, scrubbing, origin);
+    }
+
+    public LogOptions withScrubbing(long bytesPerSecond, Duration rest) {
+        var pace = new Scrubbing(bytesPerSecond, rest);
+        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, pace, origin);
     }
 
     /** The first event will be at {@code position + 1}. */
     public LogOptions startingAfter(long position) {
         var start = new ChainHead(position, ChainHash.ZERO, 0);
-        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, start);
+        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, start);
     }
 }

@@ -153,9 +153,8 @@ final class LogReader {
         Segment segment = span.segment();
         var scan = SegmentScan.through(catalog.lastIndexOf(span), catalog.directory, segment, null, bytes -> {});
         catalog.remember(scan.table());
-        if (!scan.holes().isEmpty()) {
-            damage.add(segment);
-        } else if (catalog.writeSidecar(scan.table())) {
+        damage.note(scan);
+        if (scan.holes().isEmpty() && catalog.writeSidecar(scan.table())) {
             damage.sidecarRebuilt();
             LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
         }

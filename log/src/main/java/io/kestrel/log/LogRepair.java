@@ -52,6 +52,14 @@ public final class LogRepair {
         return damage.segments();
     }
 
+    /**
+     * An intact entry that does not follow from the intact one before it, or 0 if none has been seen. One of the two is
+     * from another history, and only other replicas can say which.
+     */
+    public long brokenAtIndex() {
+        return damage.brokenAtIndex();
+    }
+
     public long rebuiltSidecars() {
         return damage.rebuiltSidecars();
     }
@@ -136,7 +144,7 @@ public final class LogRepair {
                 catalog.rewriting.lock();
                 try {
                     if (catalog.truncations() != truncations) continue;
-                    if (!scan.holes().isEmpty()) damage.add(segment);
+                    damage.note(scan);
                     if (span.next() != null && span.equals(catalog.ofIndex(index))) adoptOffsets(scan);
                     return new Inspection(segment, lastIndex, scan, truncations);
                 } finally {

@@ -41,6 +41,7 @@ public final class SegmentLog implements AutoCloseable {
 
         var damage = new DamageList();
         if (tail.hasHoles) damage.add(tail.table.segment());
+        damage.noteBreak(tail.brokenAtIndex);
         catalog = new Catalog(directory, options.openFiles(), tail.segments, tail.table, tail.tip);
         reader = new LogReader(catalog, damage, options.origin());
         writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);

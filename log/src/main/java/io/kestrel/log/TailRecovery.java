@@ -28,6 +28,7 @@ final class TailRecovery {
     final long endOffset;
     final long syncedThrough;
     final boolean hasHoles;
+    final long brokenAtIndex;
 
     /** Only looks; {@link #carryOut} changes the files. */
     TailRecovery(Path directory, ChainHead origin) throws IOException {
@@ -49,6 +50,8 @@ final class TailRecovery {
         table = scan.table();
         table.truncateAfter(keep);
         hasHoles = !scan.holes().isEmpty() && scan.holes().getFirst().firstIndex() <= keep;
+
+        brokenAtIndex = scan.brokenAtIndex() <= keep ? scan.brokenAtIndex() : 0;
 
         RecordHeader header = keep == 0 ? null : lastHeader();
         tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();

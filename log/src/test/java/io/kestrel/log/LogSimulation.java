@@ -142,6 +142,7 @@ final class LogSimulation {
 
     private void truncate(SegmentLog log) {
         acknowledged = Math.max(0, acknowledged - random.nextInt(12));
+        settled = Math.min(settled, acknowledged);
         if (random.nextInt(4) == 0) {
             mayReportLoss = true;
             log.setAsideAfter(acknowledged);
