@@ -59,6 +59,15 @@ public final class Disk {
         for (long at = from; at < to; ) at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
     }
 
+    /** After a failed sync, Linux keeps the unwritten pages in its cache but marks them clean: a sync would skip them. */
+    static void writeAgain(FileChannel file, long from, long to) throws IOException {
+        for (long at = from; at < to; at += MAX_CALL_BYTES) {
+            byte[] part = new byte[(int) Math.min(MAX_CALL_BYTES, to - at)];
+            read(file, at, part, 0);
+            write(file, at, part);
+        }
+    }
+
     static FileChannel openForWriting(Path file) throws IOException {
         return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }

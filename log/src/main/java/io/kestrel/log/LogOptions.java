@@ -1,5 +1,7 @@
 package io.kestrel.log;
 
+import java.time.Duration;
+
 /**
  * Sizes of a {@link SegmentLog}. All but {@code origin} may change between starts.
  *

@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,6 +82,8 @@ final class Patch {
             offset = 0;
         }
         int next = from;
+        var note = new RepairNote(catalog.directory);
+        note.begin(segment);
         try (var file = Disk.openForWriting(segment.file(catalog.directory))) {
             if (startsSegment) catalog.insert(segment);
             SegmentTable table = catalog.tableInMemory(segment);
@@ -93,11 +96,21 @@ final class Patch {
                 offset += record.header().recordBytes();
                 last = record.header().fingerprint();
             } while (next < records.size() && !isSegmentFull());
-            file.force(true);
+            sync(file);
         }
-        Disk.syncDirectory(catalog.directory);
+        note.end();
         catalog.files.forget(segment);
         return next;
+    }
+
+    /** Whatever its cause, a failed sync must not pass for a full disk, after which a repair is tried again. */
+    private void sync(FileChannel file) throws IOException {
+        try {
+            file.force(true);
+            Disk.syncDirectory(catalog.directory);
+        } catch (IOException e) {
+            throw new IOException("a sync failed", e);
+        }
     }
 
     /** Deleted segments show as a hole at the end of the one before them, and come back as files of their own. */

@@ -75,6 +75,7 @@ final class TailRecovery {
             note.write(syncedThrough);
             mark.lowerTo(tip.index());
         }
+        Disk.unlessFull(new RepairNote(directory)::finishAnyBegun);
         long cutBytes = 0;
         for (Segment segment : dropped) {
             cutBytes += setAside(segment.file(directory), 0);
@@ -86,7 +87,8 @@ final class TailRecovery {
         Files.deleteIfExists(table.segment().sidecar(directory));
         try (var channel = Disk.openForWriting(file)) {
             channel.truncate(endOffset);
-            if (tip.index() > syncedThrough) Disk.unlessFull(() -> writeAgain(channel, table.entry(syncedThrough + 1)));
+            if (tip.index() > syncedThrough)
+                Disk.unlessFull(() -> Disk.writeAgain(channel, table.entry(syncedThrough + 1), endOffset));
             channel.force(true);
         }
         Disk.syncDirectory(directory);
@@ -136,15 +138,6 @@ final class TailRecovery {
                 }
             }
             return from;
-        }
-    }
-
-    /** After a failed sync, Linux keeps the unwritten pages in its cache but marks them clean: a sync would skip them. */
-    private void writeAgain(FileChannel channel, long from) throws IOException {
-        for (long at = from; at < endOffset; at += COPY_BYTES) {
-            byte[] part = new byte[(int) Math.min(COPY_BYTES, endOffset - at)];
-            Disk.read(channel, at, part, 0);
-            Disk.write(channel, at, part);
         }
     }
 }
