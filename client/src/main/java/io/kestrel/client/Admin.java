@@ -2,8 +2,10 @@ package io.kestrel.client;
 
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Verification;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.StatusWire;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -65,6 +67,13 @@ public final class Admin {
                 AdminGrpc.getVouchMethod(),
                 AdminWire.VouchRequest.getDefaultInstance(),
                 timeout)));
+    }
+
+    /** Has the node at the client's first address read and check all of its data. Allow time for that. */
+    public Verification verify() {
+        var request = AdminWire.VerifyRequest.getDefaultInstance();
+        return StatusWire.fromWire(Loop.await(
+                onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getVerifyMethod(), request, timeout))));
     }
 
     CompletableFuture<NodeStatus> status() {

@@ -19,6 +19,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.model.Verification;
 import io.kestrel.node.Administration;
 import io.kestrel.node.Caller;
 import io.kestrel.node.EventStore;
@@ -169,6 +170,12 @@ final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
         return step("transfer " + id);
+    }
+
+    @Override
+    public CompletableFuture<Verification> verify() {
+        return CompletableFuture.completedFuture(
+                new Verification("n1", Position.START, "", true, 0, List.of(), List.of()));
     }
 
     @Override

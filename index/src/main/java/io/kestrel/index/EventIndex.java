@@ -5,6 +5,7 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
@@ -79,6 +80,11 @@ public final class EventIndex implements AutoCloseable {
     /** Moves a closed index to {@code FOLDER.damaged}, in place of any earlier one, so that the next open starts empty. */
     public static void setAside(Path folder) {
         IndexFolder.setAside(folder);
+    }
+
+    /** What is wrong with each damaged file of a closed index. Changes nothing. */
+    public static List<String> damagedFiles(Path folder) {
+        return Scrubber.damagedFilesIn(folder);
     }
 
     /** Deletes a closed index, so that the next open starts empty. A crash half way leaves no half index. */

@@ -1,7 +1,14 @@
 package io.kestrel.index;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -21,6 +28,7 @@ final class Scrubber {
         }
     }
 
+<<<<<<< HEAD
     /** RocksDB reads its list of files only when it opens, so damage to that would otherwise wait for a restart. */
     private void verifyManifest() {
         // A read can overlap RocksDB's move to a new manifest, but not twice in a row.
@@ -31,6 +39,26 @@ final class Scrubber {
             throw new DamagedIndexException(
                     "the manifest of the index in " + database.folder + " is missing or damaged");
         });
+=======
+    static List<String> damagedFilesIn(Path folder) {
+        if (!Files.isDirectory(folder)) return List.of();
+        NativeLibrary.load();
+        List<String> damaged = new ArrayList<>();
+        try (var options = new Options();
+                var tables = Files.newDirectoryStream(folder, "*.sst")) {
+            for (Path table : tables) {
+                try (var reader = new SstFileReader(options)) {
+                    reader.open(table.toString());
+                    reader.verifyChecksum();
+                } catch (RocksDBException e) {
+                    damaged.add(table + ": " + e.getMessage());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return damaged;
+>>>>>>> 45ce733 (Healing: repair from peers, chain comparison, scrubbing and verify)
     }
 
     private boolean verifyUnlessGone(RocksDB rocks, LiveFileMetaData file) throws RocksDBException {

@@ -82,8 +82,15 @@ final class Patch {
             offset = 0;
         }
         int next = from;
-        var note = new RepairNote(catalog.directory);
-        note.begin(segment);
+        var note = UnsyncedNote.ofRepair(catalog.directory);
+        note.write(
+                segment,
+                offset,
+                offset
+                        + records.stream()
+                                .skip(from)
+                                .mapToLong(record -> record.header().recordBytes())
+                                .sum());
         try (var file = Disk.openForWriting(segment.file(catalog.directory))) {
             if (startsSegment) catalog.insert(segment);
             SegmentTable table = catalog.tableInMemory(segment);
@@ -96,17 +103,17 @@ final class Patch {
                 offset += record.header().recordBytes();
                 last = record.header().fingerprint();
             } while (next < records.size() && !isSegmentFull());
-            sync(file);
+            sync(file, note);
         }
-        note.end();
         catalog.files.forget(segment);
         return next;
     }
 
     /** Whatever its cause, a failed sync must not pass for a full disk, after which a repair is tried again. */
-    private void sync(FileChannel file) throws IOException {
+    private void sync(FileChannel file, UnsyncedNote note) throws IOException {
         try {
             file.force(true);
+            note.remove();
             Disk.syncDirectory(catalog.directory);
         } catch (IOException e) {
             throw new IOException("a sync failed", e);

@@ -27,6 +27,11 @@ public final class Quarantine {
         return target;
     }
 
+    /** Finishes a move that a crash came between. */
+    void sync() throws IOException {
+        if (Files.isDirectory(folder)) Disk.syncDirectory(folder);
+    }
+
     /** Keeps a copy of the bytes from {@code from} up to {@code to}, as far as the file has them. */
     void copy(Path file, long from, long to) throws IOException {
         try (var source = FileChannel.open(file)) {

@@ -99,6 +99,7 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Drops entries that may have been acknowledged: their bytes are kept aside, and they count as a loss. */
     public void setAsideAfter(long index) {
+        if (index >= lastIndex()) return;
         writer.truncateAfter(index, true);
         recovery = new Recovery(new LossNote(catalog.directory).read(), recovery.tornBytes());
     }

@@ -86,7 +86,9 @@ final class SegmentTable implements Offsets {
     /** The bytes of this segment's {@link Sidecar}. */
     synchronized byte[] toSidecar() {
         var out = ByteBuffer.allocate(eventCount * Sidecar.EVENT_BYTES + entryCount * Sidecar.ENTRY_BYTES);
-        var ints = out.asIntBuffer().put(eventOffsets, 0, eventCount);
+        var ints = out.asIntBuffer();
+        int[] events = eventOffsets;
+        for (int i = 0; i < eventCount; i++) ints.put(Sidecar.scramble(events[i], segment.firstPosition() + i));
         for (int i = 0; i < entryCount; i++) ints.put(entryOffsets[i]).put(eventsThroughEntry[i]);
         return out.array();
     }

@@ -75,7 +75,9 @@ final class TailRecovery {
             note.write(syncedThrough);
             mark.lowerTo(tip.index());
         }
-        Disk.unlessFull(new RepairNote(directory)::finishAnyBegun);
+        UnsyncedNote.ofRepair(directory).carryOut();
+        UnsyncedNote.ofTail(directory).carryOut();
+        new Quarantine(directory).sync();
         long cutBytes = 0;
         for (Segment segment : dropped) {
             cutBytes += setAside(segment.file(directory), 0);
@@ -87,9 +89,9 @@ final class TailRecovery {
         Files.deleteIfExists(table.segment().sidecar(directory));
         try (var channel = Disk.openForWriting(file)) {
             channel.truncate(endOffset);
-            if (tip.index() > syncedThrough)
-                Disk.unlessFull(() -> Disk.writeAgain(channel, table.entry(syncedThrough + 1), endOffset));
-            channel.force(true);
+            long unsyncedFrom = tip.index() > syncedThrough ? table.entry(syncedThrough + 1) : endOffset;
+            UnsyncedNote.ofTail(directory)
+                    .unlessSynced(table.segment(), unsyncedFrom, endOffset, () -> channel.force(true));
         }
         Disk.syncDirectory(directory);
         mark.raiseTo(tip.index());
@@ -100,7 +102,11 @@ final class TailRecovery {
     private static long lastIndexToKeep(SegmentScan scan, long synced) {
         SegmentTable table = scan.table();
         for (Hole hole : scan.holes()) {
-            if (hole.lastIndex() > synced) return hole.firstIndex() - 1;
+            if (hole.lastIndex() <= synced) continue;
+            // The log must end on a header, or nobody could say what term and chain it ends with.
+            long keep = hole.firstIndex() - 1;
+            while (keep >= table.segment().firstIndex() && table.entry(keep) == Offsets.UNKNOWN) keep--;
+            return keep;
         }
         return table.lastIndex();
     }

@@ -3,11 +3,13 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.model.Event;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,33 @@ class LogRepairTest {
             assertThat(a.repair().repair(1, (first, last, anchor) -> others.subList((int) first - 1, (int) last)))
                     .isEqualTo(outcome);
             assertThat(a.repair().damagedSegments()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void noFlippedBitOfASidecarLeadsToTheEventOfABatchThatDidNotChain() {
+        // Equal sizes put the skipped event exactly 256 bytes before the real one.
+        Function<String, List<EncodedAppend>> sale =
+                fan -> List.of(EncodedAppend.of("k", List.of(Event.of("Sold").withData(fan.repeat(94)))));
+        Batch skipped = Batch.seal(new ChainHead(0, new ChainHash(1, 1), 0), 1, 1, sale.apply("a"));
+        Batch real = Batch.seal(ChainHead.EMPTY, 1, 1, sale.apply("b"));
+        assertThat(RecordHeader.BYTES + skipped.bytes().length).isEqualTo(256);
+        Path directory = disk.path("/a");
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS.withSegmentBytes(512))) {
+            log.append(List.of(
+                    new LogEntry(1, 1, LogEntry.Kind.BATCH, skipped.bytes()),
+                    new LogEntry(2, 1, LogEntry.Kind.BATCH, real.bytes()),
+                    new LogEntry(3, 1, LogEntry.Kind.NO_OP, new byte[0])));
+        }
+        for (int bit : IntStream.range(0, 32).toArray()) {
+            disk.tamper(new Segment(1, 1).sidecar(directory), bytes -> {
+                bytes[bit / 8] ^= (byte) (1 << (bit % 8));
+                return bytes;
+            });
+            try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+                assertThat(log.event(1)).isEqualTo(real.event(1));
+                assertThat(log.repair().rebuiltSidecars()).isOne();
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.model.Verification;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,4 +20,7 @@ public interface Administration {
 
     /** The operator's word that this node's disk holds everything it ever acknowledged. */
     CompletableFuture<Void> vouch();
+
+    /** Reads all of this node's data now, repairs what it can, and compares its hash chain with the other voters'. */
+    CompletableFuture<Verification> verify();
 }

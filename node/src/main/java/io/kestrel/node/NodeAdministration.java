@@ -1,33 +1,44 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.model.Verification;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-record NodeAdministration(Consensus consensus) implements Administration {
+record NodeAdministration(Supplier<Replica> replica) implements Administration {
     @Override
     public CompletableFuture<UUID> found() {
-        return consensus.found();
+        return consensus().found();
     }
 
     @Override
     public CompletableFuture<Void> addVoter(String id, String peerAddress) {
-        return consensus.addVoter(id, peerAddress);
+        return consensus().addVoter(id, peerAddress);
     }
 
     @Override
     public CompletableFuture<Void> removeVoter(String id) {
-        return consensus.removeVoter(id);
+        return consensus().removeVoter(id);
     }
 
     @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
-        return consensus.transferLeadership(id);
+        return consensus().transferLeadership(id);
     }
 
     @Override
     public CompletableFuture<Void> vouch() {
-        return consensus.vouch();
+        return consensus().vouch();
+    }
+
+    @Override
+    public CompletableFuture<Verification> verify() {
+        return replica.get().healing().verify();
+    }
+
+    private Consensus consensus() {
+        return replica.get().consensus();
     }
 }

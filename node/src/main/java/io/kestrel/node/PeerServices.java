@@ -7,5 +7,8 @@ public final class PeerServices {
     public static final int APPEND = PeerNetwork.FIRST_NODE_SERVICE;
     public static final int FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 1;
 
+    public static final int TESTIMONY = PeerNetwork.FIRST_NODE_SERVICE + 8;
+    public static final int ENTRIES = PeerNetwork.FIRST_NODE_SERVICE + 9;
+
     private PeerServices() {}
 }

@@ -6,6 +6,7 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
 import java.util.LinkedHashMap;
@@ -13,7 +14,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what the parts of a node know about it. */
-record StatusReport(String id, Consensus consensus, LocalState state, Appends appends, Subscriptions subscriptions) {
+record StatusReport(
+        String id,
+        Consensus consensus,
+        Healing healing,
+        LocalState state,
+        Appends appends,
+        Subscriptions subscriptions) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
         Member leader = consensus.leader();
@@ -32,6 +39,7 @@ record StatusReport(String id, Consensus consensus, LocalState state, Appends ap
 
     private @Nullable String waitingFor(boolean ready) {
         if (consensus.waitingFor() instanceof String reason) return reason;
+        if (healing.waitingFor() instanceof String reason) return reason;
         if (!ready)
             return "its index, which has reached position %d of %d"
                     .formatted(indexHead(), state.applied().head().position());
@@ -42,6 +50,7 @@ record StatusReport(String id, Consensus consensus, LocalState state, Appends ap
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
         details.put("indexHead", indexHead());
         details.put("indexRebuilds", state.indexer().rebuilds());
+        details.put("healing", healing.details());
         details.put("waitingAppendBytes", appends.waitingBytes());
         details.put("subscriptions", subscriptions.count());
         details.put("hottestTags", appends.hottestTags());

@@ -7,6 +7,7 @@ import com.google.protobuf.Value;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
+import io.kestrel.model.Verification;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -54,6 +55,29 @@ public final class StatusWire {
                                 m.getId(), m.getPeerAddress(), m.getGrpcAddress(), m.getHttpAddress(), m.getVoter()))
                         .toList(),
                 map(wire.getDetails()));
+    }
+
+    public static AdminWire.Verification toWire(Verification found) {
+        return AdminWire.Verification.newBuilder()
+                .setNode(found.node())
+                .setHead(found.head().value())
+                .setHash(found.hash())
+                .setAgreed(found.agreed())
+                .setBytesRead(found.bytesRead())
+                .addAllRepaired(found.repaired())
+                .addAllProblems(found.problems())
+                .build();
+    }
+
+    public static Verification fromWire(AdminWire.Verification wire) {
+        return new Verification(
+                wire.getNode(),
+                Position.of(wire.getHead()),
+                wire.getHash(),
+                wire.getAgreed(),
+                wire.getBytesRead(),
+                wire.getRepairedList(),
+                wire.getProblemsList());
     }
 
     private static Struct struct(Map<?, ?> map) {

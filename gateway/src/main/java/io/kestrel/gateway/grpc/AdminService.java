@@ -33,6 +33,9 @@ final class AdminService {
                         (request, _) ->
                                 done(admin.transferLeadership(request.getId().isEmpty() ? null : request.getId())))
                 .unary(AdminGrpc.getVouchMethod(), (_, _) -> done(admin.vouch()))
+                .unary(
+                        AdminGrpc.getVerifyMethod(),
+                        (_, _) -> StatusWire.toWire(DeclinedException.await(admin.verify())))
                 .build();
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ public final class Indexer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long AWAIT_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long AWAIT_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Path folder;
@@ -32,6 +34,7 @@ public final class Indexer implements AutoCloseable {
     private final ChainHead origin;
     private final AppliedLog applied;
     private final IndexedLog indexed;
+    private final BooleanSupplier confirmed;
     private final Failures failures;
 
     private final Loop loop;
@@ -49,6 +52,7 @@ public final class Indexer implements AutoCloseable {
             ChainHead origin,
             AppliedLog applied,
             IndexedLog indexed,
+            BooleanSupplier confirmed,
             Failures failures,
             Consumer<Throwable> onFatal) {
         this.folder = folder;
@@ -56,6 +60,7 @@ public final class Indexer implements AutoCloseable {
         this.origin = origin;
         this.applied = applied;
         this.indexed = indexed;
+        this.confirmed = confirmed;
         this.failures = failures;
 
         this.loop = new Loop("indexer", this::turn, onFatal);
@@ -115,8 +120,13 @@ public final class Indexer implements AutoCloseable {
     private long follow(EventIndex open) {
         if (feed == null) {
             ChainHead end = open.head();
-            if (end.position() > applied.head().position()) return Loop.UNTIL_SIGNALLED;
-            if (!end.equals(origin) && !applied.batchAt(end.position()).head().equals(end)) {
+            // Once the node is confirmed it has applied all that its index could rightly hold.
+            boolean caughtUp = confirmed.getAsBoolean();
+            boolean ahead = end.position() > applied.head().position();
+            if (ahead && !caughtUp) return AWAIT_REPLAY_NANOS;
+            if (ahead
+                    || (!end.equals(origin)
+                            && !applied.batchAt(end.position()).head().equals(end))) {
                 rebuild("it was built from another log, which differs at or before position " + end.position());
                 return Loop.AGAIN;
             }

@@ -1,0 +1,60 @@
+package io.kestrel.node;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The store of whichever {@link Replica} the node runs now. One that has been stopped refuses every call. */
+record CurrentStore(Supplier<EventStore> current) implements EventStore {
+    @Override
+    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+        return current.get().append(group, caller);
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(Read read, Caller caller) {
+        return current.get().read(read, caller);
+    }
+
+    @Override
+    public CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
+        return current.get().snapshot(consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
+        return current.get().lookUp(key, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
+        return current.get().subscribe(query, after, caller);
+    }
+
+    @Override
+    public NodeStatus status() {
+        return current.get().status();
+    }
+
+    @Override
+    public @Nullable UUID history() {
+        return current.get().history();
+    }
+
+    @Override
+    public @Nullable Member leader() {
+        return current.get().leader();
+    }
+}

@@ -1,0 +1,149 @@
+package io.kestrel.node;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.index.DamagedIndexException;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.node.commit.Appends;
+import io.kestrel.node.heal.Healing;
+import io.kestrel.node.heal.Incidents;
+import io.kestrel.node.heal.Remedy;
+import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.read.Reads;
+import io.kestrel.node.read.Subscriptions;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.state.Indexer;
+import io.kestrel.node.state.LocalState;
+import io.kestrel.node.state.Readiness;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.Workers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's copy of the store at work. It puts the parts together, and takes them apart again in the opposite order. */
+final class Replica implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    private final Deque<AutoCloseable> parts;
+    private final Consensus consensus;
+    private final Healing healing;
+    private final LocalState state;
+    private final EventStore store;
+
+    /** @param keepThroughIndex the log is first set aside from the entry after this */
+    static Replica start(
+            NodeConfig config,
+            KestrelNode.Ordering ordering,
+            Incidents incidents,
+            Remedy remedy,
+            long keepThroughIndex) {
+        Deque<AutoCloseable> parts = new ArrayDeque<>();
+        try {
+            return new Replica(config, ordering, incidents, remedy, keepThroughIndex, parts);
+        } catch (RuntimeException failure) {
+            closeAll(parts);
+            throw failure;
+        }
+    }
+
+    private Replica(
+            NodeConfig config,
+            KestrelNode.Ordering ordering,
+            Incidents incidents,
+            Remedy remedy,
+            long keepThroughIndex,
+            Deque<AutoCloseable> parts) {
+        this.parts = parts;
+        NodeSize size = config.size();
+
+        PeerNetwork network = own(PeerNetwork.open(config.peer()));
+        SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
+        log.setAsideAfter(keepThroughIndex);
+        healing = own(new Healing(config, log, network, incidents, remedy));
+        consensus = own(healing.onceReadable(() -> ordering.open(config.consensus(), log, network, config.onFatal())));
+        ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
+
+        Workers workers = own(Workers.start(
+                size.workerThreads(), size.mostQueuedCalls(), new Failures(this::onDamage), config.onFatal()));
+        AppliedLog applied = new AppliedLog(log, bootHead, consensus::durableIndex, size.recentBytes());
+        IndexedLog indexed = new IndexedLog(workers.deadlines());
+        Indexer indexer = own(new Indexer(
+                config.folder().resolve("index"),
+                size.index(),
+                size.log().origin(),
+                applied,
+                indexed,
+                consensus::confirmed,
+                workers.failures(),
+                config.onFatal()));
+        Readiness readiness = new Readiness(() -> consensus.confirmed() && healing.isAgreed(), applied, indexed);
+        state = new LocalState(log, applied, indexer, indexed, readiness);
+
+        FreshHeads freshHeads = new FreshHeads(config.id(), consensus, network, applied, workers.deadlines());
+        Appends appends =
+                own(new Appends(size.commit(), config.clock(), consensus, network, state, freshHeads, workers));
+        Reads reads = new Reads(readiness, applied, indexed, freshHeads, workers.reads(), workers.failures());
+        Subscriptions subscriptions = own(new Subscriptions(
+                readiness, applied, indexed, workers.failures(), size.subscriptionPace(), config.onFatal()));
+        store = new NodeStore(
+                appends,
+                reads,
+                subscriptions,
+                consensus,
+                new StatusReport(config.id(), consensus, healing, state, appends, subscriptions));
+
+        indexer.start();
+        consensus.start(new Applier(state, appends));
+        healing.watch(consensus, indexer);
+    }
+
+    EventStore store() {
+        return store;
+    }
+
+    Consensus consensus() {
+        return consensus;
+    }
+
+    Healing healing() {
+        return healing;
+    }
+
+    LocalState state() {
+        return state;
+    }
+
+    /** A polite stop: refuses new calls, hands leadership over, and answers every call in progress. */
+    @Override
+    public synchronized void close() {
+        state.readiness().stop();
+        if (parts.remove(consensus)) parts.addFirst(consensus);
+        closeAll(parts);
+    }
+
+    private void onDamage(RuntimeException damage) {
+        if (damage instanceof DamagedIndexException) state.indexer().rebuild(String.valueOf(damage.getMessage()));
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.addFirst(part);
+        return part;
+    }
+
+    static void closeAll(Deque<AutoCloseable> parts) {
+        while (parts.pollFirst() instanceof AutoCloseable part) {
+            try {
+                part.close();
+            } catch (Exception failure) {
+                LOG.warn(
+                        "{} did not stop cleanly. Nothing acknowledged is lost.",
+                        part.getClass().getSimpleName(),
+                        failure);
+            }
+        }
+    }
+}

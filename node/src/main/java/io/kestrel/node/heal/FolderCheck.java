@@ -1,0 +1,54 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.index.EventIndex;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.CheckedFile;
+import io.kestrel.log.Fingerprint;
+import io.kestrel.log.LogCheck;
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The result of reading a stopped node's whole data folder. Nothing is changed, and no other node is asked, so a log
+ * that is intact but not the cluster's passes.
+ */
+public record FolderCheck(int segments, Fingerprint last, List<String> problems, List<String> notes) {
+    private static final List<String> CHECKED_FILES = List.of("identity", "vote", "checkpoint");
+
+    /** @throws StartupException if it is no data folder, or is in use */
+    public static FolderCheck of(Path folder, LongConsumer onBytesRead) throws IOException {
+        if (!Files.isDirectory(folder.resolve("log"))) {
+            throw new StartupException(
+                    folder + " has no log in it. Give the folder that a node was started on with --data.");
+        }
+        if (isInUse(folder.resolve("lock"))) {
+            throw new StartupException(
+                    "A node is running on " + folder + ". Stop it, or check it as it runs with --connect.");
+        }
+        LogCheck log = LogCheck.of(folder.resolve("log"), ChainHead.EMPTY, onBytesRead);
+        List<String> problems = new ArrayList<>(log.problems());
+        for (String name : CHECKED_FILES) {
+            Path file = folder.resolve(name);
+            if (Files.exists(file) && !CheckedFile.isIntact(Files.readAllBytes(file)))
+                problems.add(file + ": its checksum does not match");
+        }
+        problems.addAll(EventIndex.damagedFiles(folder.resolve("index")));
+        return new FolderCheck(log.segments(), log.last(), List.copyOf(problems), log.notes());
+    }
+
+    private static boolean isInUse(Path lock) throws IOException {
+        if (!Files.exists(lock)) return false;
+        try (var file = FileChannel.open(lock)) {
+            return file.tryLock(0, Long.MAX_VALUE, true) == null;
+        } catch (OverlappingFileLockException _) {
+            return true;
+        }
+    }
+}

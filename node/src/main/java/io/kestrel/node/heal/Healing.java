@@ -1,0 +1,198 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.DamagedLogException;
+import io.kestrel.log.Fingerprint;
+import io.kestrel.log.LogOptions;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.Position;
+import io.kestrel.model.StartupException;
+import io.kestrel.model.Verification;
+import io.kestrel.node.NodeConfig;
+import io.kestrel.node.state.Indexer;
+import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.Unavailable;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a replica's {@link Witness}, {@link Mender}, {@link ChainWatch} and {@link Scrubber}. The first two need only
+ * the log and the network, and begin at once, because consensus may need a repair before it can start.
+ */
+public final class Healing implements AutoCloseable {
+    private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long VERIFY_BYTES_PER_SECOND = 256 << 20;
+
+    private record Watchers(Consensus consensus, ChainWatch chain, Scrubber scrubber) {}
+
+    private final NodeConfig config;
+    private final SegmentLog log;
+    private final Incidents incidents;
+    private final Remedy remedy;
+    private final Voters voters;
+    private final Witness witness;
+    private final Mender mender;
+    private final List<Loop> loops = new CopyOnWriteArrayList<>();
+    private final Object verifying = new Object();
+    private volatile @Nullable Watchers watchers;
+    private volatile boolean stopping;
+
+    public Healing(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Remedy remedy) {
+        this.config = config;
+        this.log = log;
+        this.incidents = incidents;
+        this.remedy = remedy;
+        voters = new Voters(config.id(), network, config.consensus().voters());
+        mender = new Mender(log.repair(), voters, incidents, this::durableIndex, remedy);
+        witness = new Witness(log, this::isAgreed);
+        witness.serveOn(network);
+        var mending = new Loop("mender", mender::turn, config.onFatal());
+        log.repair().onDamage(mending::signal);
+        start(mending);
+        if (log.recovery().mayHaveLostAcknowledgedData()) {
+            incidents.report(
+                    "This node's log lost entries that it had synced. It fetches them again before it counts.");
+        }
+    }
+
+    /**
+     * Repeats a step of the node's start until the damage that it runs into has been repaired.
+     *
+     * @throws StartupException if there is no other voter to repair it from
+     */
+    public <T> T onceReadable(Supplier<T> step) {
+        while (true) {
+            try {
+                return step.get();
+            } catch (DamagedLogException damage) {
+                if (voters.roll().others().isEmpty()) {
+                    throw new StartupException(
+                            damage.getMessage() + ". No other voter has a copy: restore a backup.", damage);
+                }
+                incidents.report(damage.getMessage() + ". This node starts once another voter has supplied it.");
+                LockSupport.parkNanos(AWAIT_REPAIR_NANOS);
+            }
+        }
+    }
+
+    public void watch(Consensus consensus, Indexer indexer) {
+        voters.follow(consensus::members);
+        var chain = new ChainWatch(log, consensus, voters, incidents, remedy);
+        var scrubber = new Scrubber(log, indexer, incidents);
+        watchers = new Watchers(consensus, chain, scrubber);
+        start(new Loop("chain-watch", chain::turn, config.onFatal()));
+        start(new Loop("scrubber", () -> scrub(scrubber), config.onFatal()));
+    }
+
+    /** Whether this replica's chain is known to be the majority's. Until it is, the node serves nothing. */
+    public boolean isAgreed() {
+        return watchers instanceof Watchers started && started.chain().isAgreed();
+    }
+
+    public @Nullable String waitingFor() {
+        if (mender.firstUnreadableIndex() != 0) {
+            return "a voter with an intact copy of entry %d, which is damaged here; start the other voters, or restore a backup"
+                    .formatted(mender.firstUnreadableIndex());
+        }
+        return isAgreed() ? null : "a majority of the voters to confirm that its log is the same as theirs";
+    }
+
+    public Map<String, Object> details() {
+        Map<String, Object> details = new LinkedHashMap<>();
+        if (watchers instanceof Watchers started && started.chain().agreedAt() instanceof Fingerprint agreed) {
+            details.put("agreedPosition", agreed.chain().position());
+            details.put("agreedHash", agreed.chain().hash().toString());
+        }
+        details.put("damagedSegments", log.repair().damagedSegments().size());
+        details.put("repairedEntries", incidents.repairedEntries.get());
+        details.put("rebuiltSidecars", log.repair().rebuiltSidecars());
+        details.put("suffixesSetAside", incidents.suffixesSetAside.get());
+        details.put("scrubPasses", incidents.scrubPasses.get());
+        details.put("scrubbedBytes", incidents.scrubbedBytes.get());
+        details.put("reports", incidents.reports());
+        return details;
+    }
+
+    /** Scrubs everything now, repairs what can be repaired, and compares the chain. */
+    public CompletableFuture<Verification> verify() {
+        return CompletableFuture.supplyAsync(
+                this::verifyAlone, Thread.ofPlatform().name("kestrel-verify").daemon()::start);
+    }
+
+    @Override
+    public void close() {
+        stopping = true;
+        loops.forEach(Loop::close);
+        // A verification ends at its next read, and must not outlive the log.
+        synchronized (verifying) {
+            witness.close();
+        }
+    }
+
+    private Verification verifyAlone() {
+        synchronized (verifying) {
+            return verifyNow();
+        }
+    }
+
+    private Verification verifyNow() {
+        try {
+            if (stopping || !(watchers instanceof Watchers started)) throw Unavailable.notReady();
+            var throttle = new Throttle(VERIFY_BYTES_PER_SECOND, () -> stopping);
+            List<String> found = started.scrubber().pass(throttle);
+            boolean whole = mender.mendAll();
+            started.chain().turn();
+            Fingerprint agreed = started.chain().agreedAt();
+            ChainHead head = agreed == null ? log.head() : agreed.chain();
+            List<String> problems = Stream.ofNullable(waitingFor())
+                    .map(reason -> "waiting for " + reason)
+                    .toList();
+            return new Verification(
+                    config.id(),
+                    Position.of(head.position()),
+                    head.hash().toString(),
+                    agreed != null,
+                    throttle.bytes(),
+                    whole ? found : List.of(),
+                    problems);
+        } catch (CancellationException stopped) {
+            throw Unavailable.stopping();
+        }
+    }
+
+    private long scrub(Scrubber scrubber) {
+        LogOptions.Scrubbing pace = config.size().log().scrubbing();
+        try {
+            scrubber.pass(new Throttle(pace.bytesPerSecond(), () -> stopping));
+        } catch (CancellationException stopped) {
+            return Loop.UNTIL_SIGNALLED;
+        } catch (UncheckedIOException failure) {
+            incidents.report(
+                    "The scrubber cannot read the log. Check this node's disk, and replace it if this goes on: "
+                            + failure.getCause());
+        }
+        return pace.rest().toNanos();
+    }
+
+    /** Before consensus has started, nothing may be given up. */
+    private long durableIndex() {
+        return watchers instanceof Watchers started ? started.consensus().durableIndex() : Long.MAX_VALUE;
+    }
+
+    private void start(Loop loop) {
+        loops.add(loop);
+        loop.start();
+    }
+}

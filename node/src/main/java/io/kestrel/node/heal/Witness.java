@@ -1,0 +1,68 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.Fingerprint;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.node.PeerServices;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Answers other replicas' questions about this log. It does so before the node is ready: all may need repair at once. */
+final class Witness implements AutoCloseable {
+    private static final int THREADS = 2;
+    private static final int MOST_QUEUED = 256;
+    private static final int ANSWER_BYTES = 1 << 20;
+
+    private final SegmentLog log;
+    private final BooleanSupplier agreed;
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MOST_QUEUED),
+            Thread.ofPlatform().name("kestrel-witness-", 0).daemon().factory());
+
+    Witness(SegmentLog log, BooleanSupplier agreed) {
+        this.log = log;
+        this.agreed = agreed;
+    }
+
+    void serveOn(PeerNetwork network) {
+        network.serve(
+                PeerServices.TESTIMONY,
+                request -> later(() -> testify(ByteBuffer.wrap(request).getLong())));
+        network.serve(PeerServices.ENTRIES, request -> later(() -> entries(EntryRequest.decode(request))));
+    }
+
+    @Override
+    public void close() {
+        threads.shutdown();
+    }
+
+    private byte[] testify(long index) {
+        Fingerprint fingerprint = log.repair()
+                .readableFingerprint(Math.min(index, log.lastIndex()))
+                .orElse(null);
+        return new Testimony(agreed.getAsBoolean(), fingerprint).encode();
+    }
+
+    private byte[] entries(EntryRequest request) {
+        return EntryRequest.encodeAnswer(
+                log.repair().entriesFor(request.firstIndex(), request.lastIndex(), request.anchor(), ANSWER_BYTES));
+    }
+
+    private CompletableFuture<byte[]> later(Supplier<byte[]> answer) {
+        try {
+            return CompletableFuture.supplyAsync(answer, threads);
+        } catch (RejectedExecutionException busyOrStopping) {
+            return CompletableFuture.failedFuture(busyOrStopping);
+        }
+    }
+}
