@@ -65,10 +65,10 @@ public final class CheckedFile {
             try (var channel = Disk.openForWriting(draft)) {
                 channel.truncate(0);
                 Disk.write(channel, 0, bytes);
-                channel.force(true);
+                Disk.syncOnce(() -> channel.force(true));
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
-            Disk.syncDirectory(directory());
+            Disk.syncOnce(() -> Disk.syncDirectory(directory()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
         }

@@ -59,12 +59,12 @@ public final class Disk {
         for (long at = from; at < to; ) at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
     }
 
-    /** After a failed sync, Linux keeps the unwritten pages in its cache but marks them clean: a sync would skip them. */
-    static void writeAgain(FileChannel file, long from, long to) throws IOException {
-        for (long at = from; at < to; at += MAX_CALL_BYTES) {
-            byte[] part = new byte[(int) Math.min(MAX_CALL_BYTES, to - at)];
-            read(file, at, part, 0);
-            write(file, at, part);
+    /** Whatever its cause, a failed sync must not pass for a full disk, after which work is tried again. */
+    static void syncOnce(Action sync) throws IOException {
+        try {
+            sync.run();
+        } catch (IOException e) {
+            throw new IOException("a sync failed", e);
         }
     }
 

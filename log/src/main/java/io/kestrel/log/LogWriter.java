@@ -25,7 +25,6 @@ final class LogWriter implements Closeable {
     private final SyncMark mark;
     private final Room room;
     private final TailFile tail;
-    private final UnsyncedNote unsynced;
 
     private volatile long busySinceNanos = IDLE;
     private volatile boolean closing;
@@ -39,7 +38,7 @@ final class LogWriter implements Closeable {
         this.options = options;
         this.mark = mark;
         this.room = room;
-        this.unsynced = UnsyncedNote.ofTail(catalog.directory);
+
         this.tail = new TailFile(tailPath(), endOffset, options);
     }
 
@@ -108,7 +107,7 @@ final class LogWriter implements Closeable {
     private void writeAndSync(List<LogRecord> records) throws IOException {
         long offset = tail.endOffset();
         onceThereIsRoom(() -> tail.write(records));
-        unsynced.unlessSynced(catalog.tail().segment(), offset, tail.endOffset(), tail::sync);
+        tail.sync();
         for (LogRecord record : records) {
             catalog.tail().put(record.header(), offset, record.batch());
             offset += record.header().recordBytes();

@@ -1,7 +1,7 @@
 package io.kestrel.log;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -76,53 +76,34 @@ final class Patch {
 
     /** Returns how many of the records have been written by now. */
     private int writeIntoOneFile(List<LogRecord> records, int from) throws IOException {
-        boolean startsSegment = isSegmentFull();
+        boolean startsSegment = isSegmentFull(offset);
         if (startsSegment) {
             segment = Segment.after(last);
             offset = 0;
         }
-        int next = from;
-        var note = UnsyncedNote.ofRepair(catalog.directory);
-        note.write(
-                segment,
-                offset,
-                offset
-                        + records.stream()
-                                .skip(from)
-                                .mapToLong(record -> record.header().recordBytes())
-                                .sum());
-        try (var file = Disk.openForWriting(segment.file(catalog.directory))) {
-            if (startsSegment) catalog.insert(segment);
-            SegmentTable table = catalog.tableInMemory(segment);
-            do {
-                LogRecord record = records.get(next++);
-                Disk.write(file, offset + RecordHeader.BYTES, record.payload());
-                Disk.write(file, offset, record.header().encode(offset));
-                if (table != null && table.lastIndex() >= last.index())
-                    table.put(record.header(), offset, record.batch());
-                offset += record.header().recordBytes();
-                last = record.header().fingerprint();
-            } while (next < records.size() && !isSegmentFull());
-            sync(file, note);
+        var bytes = new ByteArrayOutputStream();
+        int to = from;
+        do {
+            LogRecord record = records.get(to++);
+            bytes.write(record.header().encode(offset + bytes.size()));
+            bytes.write(record.payload());
+        } while (to < records.size() && !isSegmentFull(offset + bytes.size()));
+        new Redo(catalog.directory).write(segment, offset, bytes.toByteArray());
+
+        if (startsSegment) catalog.insert(segment);
+        SegmentTable table = catalog.tableInMemory(segment);
+        for (LogRecord record : records.subList(from, to)) {
+            if (table != null && table.lastIndex() >= last.index()) table.put(record.header(), offset, record.batch());
+            offset += record.header().recordBytes();
+            last = record.header().fingerprint();
         }
         catalog.files.forget(segment);
-        return next;
-    }
-
-    /** Whatever its cause, a failed sync must not pass for a full disk, after which a repair is tried again. */
-    private void sync(FileChannel file, UnsyncedNote note) throws IOException {
-        try {
-            file.force(true);
-            note.remove();
-            Disk.syncDirectory(catalog.directory);
-        } catch (IOException e) {
-            throw new IOException("a sync failed", e);
-        }
+        return to;
     }
 
     /** Deleted segments show as a hole at the end of the one before them, and come back as files of their own. */
-    private boolean isSegmentFull() {
-        return offset >= segmentBytes
+    private boolean isSegmentFull(long size) {
+        return size >= segmentBytes
                 && hole.endOffset() == Hole.OPEN
                 && catalog.ofIndex(nextIndex()).next() != null;
     }

@@ -34,6 +34,7 @@ public final class SegmentLog implements AutoCloseable {
 
     private SegmentLog(Path directory, LogOptions options, SyncMark mark) throws IOException {
         this.mark = mark;
+        new Redo(directory).finishAnyBegun();
         var tail = new TailRecovery(directory, options.origin());
         room = new Room(directory, options);
         recovery = tail.carryOut(mark, room);

@@ -75,8 +75,7 @@ final class TailRecovery {
             note.write(syncedThrough);
             mark.lowerTo(tip.index());
         }
-        UnsyncedNote.ofRepair(directory).carryOut();
-        UnsyncedNote.ofTail(directory).carryOut();
+
         new Quarantine(directory).sync();
         long cutBytes = 0;
         for (Segment segment : dropped) {
@@ -89,14 +88,20 @@ final class TailRecovery {
         Files.deleteIfExists(table.segment().sidecar(directory));
         try (var channel = Disk.openForWriting(file)) {
             channel.truncate(endOffset);
-            long unsyncedFrom = tip.index() > syncedThrough ? table.entry(syncedThrough + 1) : endOffset;
-            UnsyncedNote.ofTail(directory)
-                    .unlessSynced(table.segment(), unsyncedFrom, endOffset, () -> channel.force(true));
+            if (tip.index() > syncedThrough) Disk.unlessFull(() -> writeAgain(channel, table.entry(syncedThrough + 1)));
+            channel.force(true);
         }
         Disk.syncDirectory(directory);
         mark.raiseTo(tip.index());
         mark.settle();
         return new Recovery(note.read(), losesSyncedEntries() ? 0 : cutBytes);
+    }
+
+    /** After a failed sync, Linux keeps the unwritten pages in its cache but marks them clean: a sync would skip them. */
+    private void writeAgain(FileChannel channel, long from) throws IOException {
+        byte[] bytes = new byte[Math.toIntExact(endOffset - from)];
+        Disk.read(channel, from, bytes, 0);
+        new Redo(directory).write(table.segment(), from, bytes);
     }
 
     private static long lastIndexToKeep(SegmentScan scan, long synced) {

@@ -41,7 +41,8 @@ public final class KestrelNode implements AutoCloseable {
     private KestrelNode(NodeConfig config, Ordering ordering) {
         this.config = config;
         this.ordering = ordering;
-        lock = FolderLock.acquire(config.folder());
+        Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
+lock = FolderLock.acquire(config.folder());
         try {
             synchronized (this) {
                 replica = Replica.start(config, ordering, incidents, this::refetchAfter, Long.MAX_VALUE);
