@@ -111,7 +111,10 @@ public interface Consensus extends AutoCloseable {
      */
     void admitDataLoss();
 
-    /** Hands leadership over, if this node has it, and stops. Blocks until the listener will hear nothing more. */
+    /** Checks this module's files, rewrites any that have been damaged since the start, and says which. Blocks. */
+default List<String> mendFiles() { return List.of(); }
+
+/** Hands leadership over, if this node has it, and stops. Blocks until the listener will hear nothing more. */
     @Override
     void close();
 }

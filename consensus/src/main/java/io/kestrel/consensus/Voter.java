@@ -279,7 +279,9 @@ final class Voter implements Consensus {
     }
 
     @Override
-    public void close() {
+public List<String> mendFiles() { return folder.mend(); }
+
+@Override public void close() {
         if (!closed.compareAndSet(false, true)) return;
         Leadership leadership = supervisor.leadership();
         String successor = leadership == null || supervisor.hasFailed() ? null : leadership.bestSuccessor();

@@ -28,7 +28,6 @@ final class Scrubber {
         }
     }
 
-<<<<<<< HEAD
     /** RocksDB reads its list of files only when it opens, so damage to that would otherwise wait for a restart. */
     private void verifyManifest() {
         // A read can overlap RocksDB's move to a new manifest, but not twice in a row.
@@ -39,11 +38,13 @@ final class Scrubber {
             throw new DamagedIndexException(
                     "the manifest of the index in " + database.folder + " is missing or damaged");
         });
-=======
+    }
+
     static List<String> damagedFilesIn(Path folder) {
         if (!Files.isDirectory(folder)) return List.of();
         NativeLibrary.load();
         List<String> damaged = new ArrayList<>();
+if (!Manifest.isSound(folder)) damaged.add(folder + ": its manifest is missing or damaged");
         try (var options = new Options();
                 var tables = Files.newDirectoryStream(folder, "*.sst")) {
             for (Path table : tables) {
@@ -58,7 +59,6 @@ final class Scrubber {
             throw new UncheckedIOException(e);
         }
         return damaged;
->>>>>>> 45ce733 (Healing: repair from peers, chain comparison, scrubbing and verify)
     }
 
     private boolean verifyUnlessGone(RocksDB rocks, LiveFileMetaData file) throws RocksDBException {

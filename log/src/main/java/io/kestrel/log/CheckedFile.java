@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small file that is checksummed, versioned and replaced as a whole: after a crash it holds the old content or
@@ -21,6 +22,9 @@ public final class CheckedFile {
 
     private final Path file;
     private final int version;
+
+    /** The content last read or written. */
+    private byte @Nullable [] known;
 
     public CheckedFile(Path file, int version) {
         this.file = file.toAbsolutePath();
@@ -33,7 +37,7 @@ public final class CheckedFile {
      * @throws DamagedFileException if it fails its checksum
      * @throws StartupException if another version of Kestrel wrote it
      */
-    public Optional<byte[]> read() {
+    public synchronized Optional<byte[]> read() {
         byte[] bytes;
         try {
             bytes = Files.readAllBytes(file);
@@ -49,25 +53,22 @@ public final class CheckedFile {
                     "%s has format version %d, but this Kestrel reads version %d. Run the release that wrote it."
                             .formatted(file, found, version));
         }
-        return Optional.of(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+        known = Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+        return Optional.of(known);
     }
 
     /** Returns once the new content would survive a power loss. */
-    public void write(byte[] content) {
-        byte[] bytes = ByteBuffer.allocate(HEADER_BYTES + content.length)
-                .putInt(0)
-                .putInt(version)
-                .put(content)
-                .array();
-        Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, bytes.length));
+    public synchronized void write(byte[] content) {
+
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         try {
             try (var channel = Disk.openForWriting(draft)) {
                 channel.truncate(0);
-                Disk.write(channel, 0, bytes);
+                Disk.write(channel, 0, encode(content));
                 Disk.syncOnce(() -> channel.force(true));
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
+            known = content;
             Disk.syncOnce(() -> Disk.syncDirectory(directory()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
@@ -75,7 +76,8 @@ public final class CheckedFile {
     }
 
     /** Moves the file into the folder {@code damaged} beside it, and returns where it now is. */
-    public Path setAside() {
+    public synchronized Path setAside() {
+        known = null;
         try {
             return new Quarantine(directory()).move(file);
         } catch (IOException e) {
@@ -83,10 +85,35 @@ public final class CheckedFile {
         }
     }
 
+    /** If the file no longer holds what was last read or written, puts that back, and says so. */
+    public synchronized Optional<String> mend() {
+        byte[] expected = known;
+        if (expected == null) return Optional.empty();
+        try {
+            byte[] found = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+            if (Arrays.equals(found, encode(expected))) return Optional.empty();
+            new Quarantine(directory()).copy(file, 0, found.length);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot check " + file, e);
+        }
+        write(expected);
+        return Optional.of(file + " was damaged or missing, and has been written again");
+    }
+
     /** Whether these are the bytes of a checked file, of whatever version. */
     public static boolean isIntact(byte[] bytes) {
         return bytes.length >= HEADER_BYTES
                 && Bytes.getInt(bytes, 0) == Bytes.checksum(bytes, Integer.BYTES, bytes.length);
+    }
+
+    private byte[] encode(byte[] content) {
+        byte[] bytes = ByteBuffer.allocate(HEADER_BYTES + content.length)
+                .putInt(0)
+                .putInt(version)
+                .put(content)
+                .array();
+        Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, bytes.length));
+        return bytes;
     }
 
     private Path directory() {

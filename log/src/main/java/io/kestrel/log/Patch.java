@@ -2,8 +2,6 @@ package io.kestrel.log;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -39,9 +37,8 @@ final class Patch {
     boolean write(List<LogEntry> entries) throws IOException {
         List<LogRecord> records = verified(entries);
         if (records.isEmpty()) return false;
-        Path file = segment.file(catalog.directory);
-        if (nextIndex() == hole.firstIndex() && Files.exists(file)) {
-            new Quarantine(catalog.directory).copy(file, hole.offset(), hole.endOffset());
+        if (nextIndex() == hole.firstIndex()) {
+            new Quarantine(catalog.directory).copy(segment.file(catalog.directory), hole.offset(), hole.endOffset());
         }
         for (int from = 0; from < records.size(); ) from = writeIntoOneFile(records, from);
         return true;

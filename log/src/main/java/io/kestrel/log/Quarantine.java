@@ -34,6 +34,7 @@ public final class Quarantine {
 
     /** Keeps a copy of the bytes from {@code from} up to {@code to}, as far as the file has them. */
     void copy(Path file, long from, long to) throws IOException {
+        if (!Files.exists(file)) return;
         try (var source = FileChannel.open(file)) {
             long end = Math.min(to, source.size());
             if (from >= end) return;

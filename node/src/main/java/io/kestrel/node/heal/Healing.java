@@ -90,7 +90,7 @@ public final class Healing implements AutoCloseable {
     public void watch(Consensus consensus, Indexer indexer) {
         voters.follow(consensus::members);
         var chain = new ChainWatch(log, consensus, voters, incidents, remedy);
-        var scrubber = new Scrubber(log, indexer, incidents);
+        var scrubber = new Scrubber(log, consensus, indexer, incidents);
         watchers = new Watchers(consensus, chain, scrubber);
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
         start(new Loop("scrubber", () -> scrub(scrubber), config.onFatal()));
@@ -180,7 +180,7 @@ public final class Healing implements AutoCloseable {
             return Loop.UNTIL_SIGNALLED;
         } catch (UncheckedIOException failure) {
             incidents.report(
-                    "The scrubber cannot read the log. Check this node's disk, and replace it if this goes on: "
+                    "The scrubber cannot read or mend a file. Check this node's disk, and replace it if this goes on: "
                             + failure.getCause());
         }
         return pace.rest().toNanos();

@@ -1,6 +1,7 @@
 package io.kestrel.node.heal;
 
-import io.kestrel.index.DamagedIndexException;
+import io.kestrel.consensus.Consensus;
+import  io.kestrel.index.DamagedIndexException;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.IndexClosedException;
 import io.kestrel.log.DamagedLogException;
@@ -16,23 +17,25 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rereads the log and the index, so that damage is found even if nobody asks for what it hit. Others repair it. */
+/** Rereads all of the data folder, so that damage is found even if nobody asks for what it hit. Others repair it. */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
     private final SegmentLog log;
-    private final Indexer indexer;
+    private final Consensus consensus;
+private final Indexer indexer;
     private final Incidents incidents;
 
-    Scrubber(SegmentLog log, Indexer indexer, Incidents incidents) {
-        this.log = log;
+    Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, Incidents incidents) {
+        this.log = log; this.consensus = consensus;
         this.indexer = indexer;
         this.incidents = incidents;
     }
 
     /** One pass over everything. Returns what it found wrong. */
     List<String> pass(Throttle throttle) {
-        List<String> found = new ArrayList<>();
+        List<String> found = new ArrayList<>(consensus.mendFiles());
+found.forEach(incidents::report);
         long lastIndex = log.lastIndex();
         // A pass over terabytes takes days. Starting anywhere, a node that restarts more often still covers it all.
         long start = 1 + ThreadLocalRandom.current().nextLong(Math.max(1, lastIndex));
