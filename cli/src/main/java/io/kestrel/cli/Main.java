@@ -10,11 +10,8 @@ import io.kestrel.cli.remote.MemberCommand;
 import io.kestrel.cli.remote.ReadCommand;
 import io.kestrel.cli.remote.StatusCommand;
 import io.kestrel.cli.remote.TailCommand;
-<<<<<<< HEAD
-import io.kestrel.cli.torture.TortureCommand;
-=======
 import io.kestrel.cli.remote.VerifyCommand;
->>>>>>> 45ce733 (Healing: repair from peers, chain comparison, scrubbing and verify)
+import io.kestrel.cli.torture.TortureCommand;
 import io.kestrel.node.NodeConfig;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -58,13 +55,9 @@ public final class Main {
             TailCommand.class,
             StatusCommand.class,
             MemberCommand.class,
-<<<<<<< HEAD
+            VerifyCommand.class,
             BenchCommand.class,
             TortureCommand.class);
-=======
-            VerifyCommand.class,
-            BenchCommand.class);
->>>>>>> 45ce733 (Healing: repair from peers, chain comparison, scrubbing and verify)
 
     @Option(
             names = {"-h", "--help"},

@@ -72,8 +72,9 @@ public final class Admin {
     /** Has the node at the client's first address read and check all of its data. Allow time for that. */
     public Verification verify() {
         var request = AdminWire.VerifyRequest.getDefaultInstance();
-        return StatusWire.fromWire(Loop.await(
-                onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getVerifyMethod(), request, timeout))));
+        AdminWire.Verification found = Loop.await(
+                onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getVerifyMethod(), request, timeout)));
+        return StatusWire.fromWire(found);
     }
 
     CompletableFuture<NodeStatus> status() {

@@ -112,9 +112,11 @@ public interface Consensus extends AutoCloseable {
     void admitDataLoss();
 
     /** Checks this module's files, rewrites any that have been damaged since the start, and says which. Blocks. */
-default List<String> mendFiles() { return List.of(); }
+    default List<String> mendFiles() {
+        return List.of();
+    }
 
-/** Hands leadership over, if this node has it, and stops. Blocks until the listener will hear nothing more. */
+    /** Hands leadership over, if this node has it, and stops. Blocks until the listener will hear nothing more. */
     @Override
     void close();
 }

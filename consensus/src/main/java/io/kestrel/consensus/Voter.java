@@ -279,9 +279,12 @@ final class Voter implements Consensus {
     }
 
     @Override
-public List<String> mendFiles() { return folder.mend(); }
+    public List<String> mendFiles() {
+        return folder.mend();
+    }
 
-@Override public void close() {
+    @Override
+    public void close() {
         if (!closed.compareAndSet(false, true)) return;
         Leadership leadership = supervisor.leadership();
         String successor = leadership == null || supervisor.hasFailed() ? null : leadership.bestSuccessor();

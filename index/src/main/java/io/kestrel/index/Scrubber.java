@@ -44,7 +44,7 @@ final class Scrubber {
         if (!Files.isDirectory(folder)) return List.of();
         NativeLibrary.load();
         List<String> damaged = new ArrayList<>();
-if (!Manifest.isSound(folder)) damaged.add(folder + ": its manifest is missing or damaged");
+        if (!Manifest.isSound(folder)) damaged.add(folder + ": its manifest is missing or damaged");
         try (var options = new Options();
                 var tables = Files.newDirectoryStream(folder, "*.sst")) {
             for (Path table : tables) {

@@ -42,7 +42,7 @@ public final class KestrelNode implements AutoCloseable {
         this.config = config;
         this.ordering = ordering;
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
-lock = FolderLock.acquire(config.folder());
+        lock = FolderLock.acquire(config.folder());
         try {
             synchronized (this) {
                 replica = Replica.start(config, ordering, incidents, this::refetchAfter, Long.MAX_VALUE);

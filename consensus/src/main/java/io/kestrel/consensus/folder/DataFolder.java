@@ -135,9 +135,11 @@ public final class DataFolder {
     }
 
     /** Rewrites from memory the files that have been damaged since, and says which. */
-public List<String> mend() { return files().flatMap(stored -> stored.file().mend().stream()).toList(); }
+    public List<String> mend() {
+        return files().flatMap(stored -> stored.file().mend().stream()).toList();
+    }
 
-/** Where the files that could not be used at this start are now. */
+    /** Where the files that could not be used at this start are now. */
     public List<String> setAsideAtStart() {
         return List.copyOf(setAside);
     }

@@ -1,7 +1,7 @@
 package io.kestrel.node.heal;
 
 import io.kestrel.consensus.Consensus;
-import  io.kestrel.index.DamagedIndexException;
+import io.kestrel.index.DamagedIndexException;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.IndexClosedException;
 import io.kestrel.log.DamagedLogException;
@@ -23,11 +23,12 @@ final class Scrubber {
 
     private final SegmentLog log;
     private final Consensus consensus;
-private final Indexer indexer;
+    private final Indexer indexer;
     private final Incidents incidents;
 
     Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, Incidents incidents) {
-        this.log = log; this.consensus = consensus;
+        this.log = log;
+        this.consensus = consensus;
         this.indexer = indexer;
         this.incidents = incidents;
     }
@@ -35,7 +36,7 @@ private final Indexer indexer;
     /** One pass over everything. Returns what it found wrong. */
     List<String> pass(Throttle throttle) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
-found.forEach(incidents::report);
+        found.forEach(incidents::report);
         long lastIndex = log.lastIndex();
         // A pass over terabytes takes days. Starting anywhere, a node that restarts more often still covers it all.
         long start = 1 + ThreadLocalRandom.current().nextLong(Math.max(1, lastIndex));

@@ -1,6 +1,7 @@
 package io.kestrel.node.heal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.log.ChainHash;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.Fingerprint;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+
 class VerdictTest {
     private static final Fingerprint OURS = fingerprint(7, 2, 1);
     private static final Fingerprint THEIRS = fingerprint(7, 2, 2);
@@ -24,7 +26,8 @@ class VerdictTest {
     @Test
     void withoutAMajorityNobodyWhoIsStartingServesOrGivesWay() {
         assertThat(among(3, starting(OURS), starting(THEIRS))).isEqualTo(Verdict.DISPUTED);
-        assertThat(among(3, starting(OURS), starting(THEIRS), starting(fingerprint(7, 2, 3)))).isEqualTo(Verdict.DISPUTED);
+        assertThat(among(3, starting(OURS), starting(THEIRS), starting(fingerprint(7, 2, 3))))
+                .isEqualTo(Verdict.DISPUTED);
         assertThat(among(5, starting(OURS), starting(OURS))).isEqualTo(Verdict.UNKNOWN);
     }
 
@@ -38,19 +41,24 @@ class VerdictTest {
 
     @Test
     void anotherTermAShorterLogOrDamageSaysNothing() {
-        List<Testimony> silent = List.of(serving(fingerprint(7, 3, 2)), serving(fingerprint(6, 2, 2)), new Testimony(true, null));
-        for (Testimony other : silent) assertThat(among(3, starting(OURS), other, other)).isEqualTo(Verdict.UNKNOWN);
+        List<Testimony> silent =
+                List.of(serving(fingerprint(7, 3, 2)), serving(fingerprint(6, 2, 2)), new Testimony(true, null));
+        for (Testimony other : silent)
+            assertThat(among(3, starting(OURS), other, other)).isEqualTo(Verdict.UNKNOWN);
     }
 
     @Test
     void aNodeThatDoesNotVoteDoesNotCountItself() {
-        assertThat(Verdict.of(starting(OURS), false, List.of(starting(OURS)), 3)).isEqualTo(Verdict.UNKNOWN);
+        assertThat(Verdict.of(starting(OURS), false, List.of(starting(OURS)), 3))
+                .isEqualTo(Verdict.UNKNOWN);
     }
 
     @Test
     void messagesSurviveTheWireAndNonsenseIsRefused() {
         var request = new EntryRequest(6, 7, OURS);
-        var entries = List.of(new LogEntry(6, 1, LogEntry.Kind.BARRIER, new byte[9]), new LogEntry(7, 2, LogEntry.Kind.NO_OP, new byte[0]));
+        var entries = List.of(
+                new LogEntry(6, 1, LogEntry.Kind.BARRIER, new byte[9]),
+                new LogEntry(7, 2, LogEntry.Kind.NO_OP, new byte[0]));
         assertThat(EntryRequest.decode(request.encode())).isEqualTo(request);
         assertThat(request.decodeAnswer(EntryRequest.encodeAnswer(entries))).isEqualTo(entries);
         assertThat(Testimony.decode(serving(OURS).encode())).isEqualTo(serving(OURS));
@@ -72,9 +80,13 @@ class VerdictTest {
         return Verdict.of(self, true, List.of(others), voters);
     }
 
-    private static Testimony starting(Fingerprint fingerprint) { return new Testimony(false, fingerprint); }
+    private static Testimony starting(Fingerprint fingerprint) {
+        return new Testimony(false, fingerprint);
+    }
 
-    private static Testimony serving(Fingerprint fingerprint) { return new Testimony(true, fingerprint); }
+    private static Testimony serving(Fingerprint fingerprint) {
+        return new Testimony(true, fingerprint);
+    }
 
     private static Fingerprint fingerprint(long index, long term, long hash) {
         return new Fingerprint(index, term, new ChainHead(40, new ChainHash(0, hash), 0));
