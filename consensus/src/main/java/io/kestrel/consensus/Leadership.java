@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class Leadership {
         this.campaign = campaign;
         timeoutNanos = context.options().electionTimeout().toNanos();
         lastQuorumNanos = context.clock().nanos();
-        reads = new ReadRounds(this::proveLeadership);
+        reads = new ReadRounds(() -> proveLeadership(raft::voters));
     }
 
     long term() {
@@ -98,7 +99,7 @@ final class Leadership {
         return last != null && context.clock().nanos() - last.atNanos <= timeoutNanos ? last.echo : null;
     }
 
-    boolean isInTouchWith(Voters voters) {
+    private boolean isInTouchWith(Voters voters) {
         return context.quorum()
                 .reached(
                         voters,
@@ -182,10 +183,10 @@ final class Leadership {
      * One round of a fresh read. Any later leader was elected by voters that would now answer with a higher term, and every
      * quorum holds one of them that has not forgotten.
      */
-    private CompletableFuture<Long> proveLeadership() {
+    CompletableFuture<Long> proveLeadership(Supplier<Voters> among) {
         boolean started = raft.hasStarted(term());
         long commitIndex = raft.commitIndex();
-        Voters voters = raft.voters();
+        Voters voters = among.get();
         Map<String, Standing> agreeing =
                 new ConcurrentHashMap<>(Map.of(context.id(), context.self().standing()));
         if (!started || !isCurrent())

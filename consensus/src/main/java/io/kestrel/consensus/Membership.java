@@ -164,7 +164,10 @@ final class Membership {
         }
         List<String> rest = voters.stream().filter(voter -> !voter.equals(id)).toList();
         if (rest.isEmpty()) throw invalid(id + " is the only voter");
-        if (!leader.isInTouchWith(Voters.of(rest))) {
+        // Asked now, not remembered: if the rest are no quorum, the change can neither commit nor be taken back.
+        if (leader.proveLeadership(() -> Voters.of(rest))
+                .handle((index, _) -> index == null)
+                .join()) {
             throw Raft.unavailable("without %s, too few of %s are running and confirmed. Remove a dead voter first."
                     .formatted(id, rest));
         }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -166,7 +167,7 @@ final class TestCluster implements AutoCloseable {
         try {
             byte[] bytes = Files.readAllBytes(file);
             bytes[offset] ^= 1;
-            Files.write(file, bytes);
+            Files.write(file, bytes, StandardOpenOption.WRITE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

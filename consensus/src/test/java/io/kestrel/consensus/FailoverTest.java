@@ -1,0 +1,135 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.UnavailableException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailoverTest {
+    /** Longer than any test waits, so that a test which passes with it did not pass by a timer. */
+    private static final Duration NEVER = Duration.ofMinutes(20);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aKilledLeaderIsReplacedWithoutWaitingForATimer() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.tuning = options -> options.withElectionTimeout(NEVER);
+            cluster.startAndFound().commit("a");
+            cluster.assertAllHold("a");
+
+            cluster.leader().kill();
+
+            cluster.commit("b");
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
+    void aLeaderThatStopsPolitelyHasASuccessorBeforeItGoes() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+            Eventually.result(leader.consensus().transferLeadership(null));
+            TestNode next = cluster.leader();
+            cluster.commit("a");
+            Eventually.result(next.consensus().confirmLeadership());
+
+            next.consensus().close();
+
+            assertThat(cluster.others(next)).anyMatch(node -> node.consensus().role() == NodeStatus.Role.LEADER);
+            next.stop();
+            cluster.commit("b");
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
+    void aLeaderThatIsCutOffCommitsAndConfirmsNothingAndLosesItsTail() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            TestNode old = cluster.leader();
+
+            cluster.isolate(old);
+            old.offer("never acknowledged");
+            CompletableFuture<Long> read = old.consensus().confirmLeadership();
+            cluster.commitAmong(cluster.others(old), "b");
+
+            assertThatThrownBy(() -> Eventually.result(read)).hasCauseInstanceOf(UnavailableException.class);
+            cluster.await("it to say why it waits", () -> old.waitingFor().contains("a majority of the voters"));
+            assertThat(old.applied().keys).containsExactly("a");
+            cluster.wires.mend();
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
+    void aFollowerThatWasSplitOffDoesNotRaiseTheTerm() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode follower = cluster.others(cluster.leader()).getFirst();
+            long term = cluster.leader().consensus().term();
+
+            cluster.isolate(follower);
+            cluster.await("it to miss its leader", () -> follower.consensus().leader() == null);
+            cluster.commit("a");
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(follower.consensus().term()).isLessThanOrEqualTo(term));
+            cluster.wires.mend();
+
+            cluster.assertAllHold("a");
+            assertThat(cluster.leader().consensus().term()).isEqualTo(term);
+        }
+    }
+
+    @Test
+    void aFollowerThatReachesEveryoneButTheLeaderDoesNotDeposeIt() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode follower = cluster.others(leader).getFirst();
+            long term = leader.consensus().term();
+
+            cluster.cut(leader, follower);
+
+            cluster.await("it to say why it waits", () -> follower.waitingFor().contains("does not hear from it"));
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(leader.applied().leaderTerm).isEqualTo(term));
+        }
+    }
+
+    @Test
+    void aLeaderThatCanSpeakButNotHearMakesWay() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode deaf = cluster.leader();
+
+            cluster.others(deaf).forEach(other -> cluster.wires.cutOneWay(other.address, deaf.address));
+
+            cluster.commitAmong(cluster.others(deaf), "a");
+            cluster.wires.mend();
+            cluster.assertAllHold("a");
+        }
+    }
+
+    @Test
+    void fiveVotersOutliveTwoLeadersButNotThree() {
+        try (var cluster = TestCluster.founded(directory, 5)) {
+            cluster.leader().kill();
+            cluster.commit("a");
+            cluster.leader().kill();
+            cluster.commit("b");
+            cluster.assertAllHold("a", "b");
+
+            cluster.leader().kill();
+
+            Eventually.throughout(
+                    TestCluster.A_WHILE, () -> assertThat(cluster.running()).noneMatch(TestNode::leads));
+        }
+    }
+}

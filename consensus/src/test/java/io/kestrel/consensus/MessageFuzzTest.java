@@ -1,0 +1,107 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.ByteString;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.raft.LogPoint;
+import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.model.Member;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MessageFuzzTest {
+    private static final Credentials CREDENTIALS = new Credentials(7, Standing.VOUCHED);
+    private static final Report REPORT = new Report(
+            "n9",
+            CREDENTIALS,
+            new UUID(1, 2),
+            Map.of("n1", "a:1"),
+            3,
+            new LogPoint(4, 2),
+            new Voters(List.of("n1"), List.of("n2")),
+            "n1",
+            true,
+            Health.FIT);
+
+    private static <T> void fuzz(T message, Function<T, byte[]> encoder, Function<byte[], T> decoder) {
+        byte[] bytes = encoder.apply(message);
+        assertThat(decoder.apply(bytes)).isEqualTo(message);
+        int refused = 0;
+        for (long seed = 0; seed < 30_000; seed++) {
+            try {
+                T decoded = decoder.apply(Mutations.of(bytes, seed));
+                assertThat(decoder.apply(encoder.apply(decoded)))
+                        .as("seed %d", seed)
+                        .isEqualTo(decoded);
+            } catch (MalformedException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(1000, 29_000);
+    }
+
+    @Test
+    void aMangledMessageIsReadOrRefusedAndNothingElse() {
+        fuzz(REPORT, Report::toBytes, Report::parse);
+        fuzz(new Pulse("n1", "n2", 3, 4), Pulse::toBytes, Pulse::parse);
+        fuzz(new Pulse.Echo(CREDENTIALS, 3, 4, Health.STALLED), Pulse.Echo::toBytes, Pulse.Echo::parse);
+    }
+
+    /** Raft trusts its peers' terms, so a mangled request may well depose the leader. It must not stop the node. */
+    @Test
+    void aRunningVoterSurvivesMangledRequestsToEveryService(@TempDir Path directory) {
+        try (var cluster = TestCluster.founded(directory, 1);
+                var attacker = attacker()) {
+            TestNode node = cluster.leader();
+            cluster.commit("a");
+            attacker.setHistory(Objects.requireNonNull(node.consensus().history()));
+            byte[] entries = AppendEntriesRequest.newBuilder()
+                    .setGroupId("g")
+                    .setServerId("n9:1")
+                    .setPeerId("n1:1")
+                    .setTerm(1)
+                    .setPrevLogIndex(1L << 40)
+                    .setPrevLogTerm(1)
+                    .setCommittedIndex(0)
+                    .addEntries(EntryMeta.newBuilder()
+                            .setTerm(1)
+                            .setType(EntryType.ENTRY_TYPE_DATA)
+                            .setDataLen(3))
+                    .setData(ByteString.copyFromUtf8("abc"))
+                    .build()
+                    .toByteArray();
+            List<byte[]> samples = List.of(entries, REPORT.toBytes(), new Pulse("n9", "n1", 0, 1).toBytes());
+
+            for (int seed = 0; seed < 6000; seed++) {
+                byte[] request = Mutations.of(samples.get(seed % samples.size()), seed);
+                int service = seed / samples.size() % PeerNetwork.FIRST_NODE_SERVICE;
+                Eventually.result(attacker.call(node.address, service, request, Eventually.LIMIT)
+                        .exceptionally(_ -> request));
+            }
+
+            node.stop();
+            node.start();
+            cluster.commit("b");
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    private static PeerNetwork attacker() {
+        String address = Ports.freeAddress();
+        return PeerNetwork.open(PeerOptions.of("test", new Member("n9", address, "", "", true), address));
+    }
+}

@@ -1,0 +1,153 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.UnavailableException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In plain Raft, the first three of these lose an acknowledged event. */
+class RejoinTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aForgetfulNodeAndAStaleOneElectNobody(boolean wiped) {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            TestNode witness = cluster.leader();
+            TestNode forgetful = cluster.others(witness).getFirst();
+            TestNode stale = cluster.others(witness).getLast();
+            Runnable rollBack = cluster.copyDisk(forgetful);
+            forgetful.start();
+            cluster.awaitAllConfirmed();
+            cluster.isolate(stale);
+            cluster.commitAmong(List.of(witness, forgetful), "sold");
+
+            witness.kill();
+            if (wiped) forgetful.wipe();
+            else rollBack.run();
+            forgetful.start();
+            cluster.wires.mend();
+
+            cluster.await(
+                    "it to name the way out",
+                    () -> stale.waitingFor().contains("`kestrel member vouch --connect NODE`"));
+            cluster.assertNobodyIsConfirmed(List.of(forgetful));
+            assertThat(stale.leads()).isFalse();
+            witness.start();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a", "sold");
+        }
+    }
+
+    @Test
+    void aWipedMajorityStopsAndSaysSoUntilAnOperatorAcceptsWhatIsLeft() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode survivor = cluster.nodes.getLast();
+            List<TestNode> wiped = cluster.others(survivor);
+
+            cluster.nodes.forEach(TestNode::kill);
+            wiped.forEach(TestNode::wipe);
+            cluster.nodes.forEach(TestNode::start);
+            cluster.await("it to say so", () -> survivor.waitingFor().contains("2 of 3 voters lost data (n1, n2)"));
+            // They have a history and a vote file now, and must not pass for whole.
+            wiped.forEach(TestNode::kill);
+            wiped.forEach(TestNode::start);
+
+            cluster.assertNobodyIsConfirmed(cluster.nodes);
+            assertThatThrownBy(
+                            () -> Eventually.result(wiped.getFirst().consensus().found()))
+                    .hasMessageContaining("already founded");
+            Eventually.result(survivor.consensus().vouch());
+            Eventually.result(wiped.getFirst().consensus().vouch());
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a");
+        }
+    }
+
+    @Test
+    void aRestartedFollowerAloneCannotHelpTheLeaderCommitOrRead() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode restarted = cluster.others(leader).getFirst();
+            cluster.others(leader).forEach(TestNode::kill);
+
+            restarted.start();
+            leader.offer("a");
+
+            Eventually.throughout(TestCluster.A_WHILE, () -> {
+                assertThatThrownBy(() -> Eventually.result(leader.consensus().confirmLeadership()))
+                        .hasCauseInstanceOf(UnavailableException.class);
+                assertThat(leader.applied().keys).isEmpty();
+                assertThat(restarted.consensus().confirmed()).isFalse();
+            });
+            Eventually.result(restarted.consensus().vouch());
+            cluster.awaitAllConfirmed();
+        }
+    }
+
+    @Test
+    void aWipedFollowerIsRefilledByALeaderThatRemembersItAsFull() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            String[] names = IntStream.range(0, 60).mapToObj(i -> "e" + i).toArray(String[]::new);
+            cluster.commit(names);
+            cluster.assertAllHold(names);
+            TestNode follower = cluster.others(cluster.leader()).getFirst();
+
+            follower.wipe();
+            follower.start();
+
+            cluster.await("it to be confirmed", () -> follower.consensus().confirmed());
+            assertThat(follower.applied().keys).containsExactly(names);
+            follower.kill();
+            cluster.running().forEach(TestNode::kill);
+            assertThat(follower.start().consensus().details()).containsEntry("standing", "unconfirmed");
+        }
+    }
+
+    @Test
+    void aColdStartWaitsForEveryVoterAndToleratesOneWipedDisk() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            cluster.nodes.forEach(TestNode::kill);
+            TestNode late = cluster.nodes.getFirst();
+            cluster.others(late).forEach(TestNode::start);
+
+            cluster.await(
+                    "them to name it",
+                    () -> cluster.running().stream()
+                            .allMatch(node -> node.waitingFor().startsWith("n1, which")));
+            cluster.assertNobodyIsConfirmed(cluster.running());
+            late.wipe();
+            late.start();
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a");
+        }
+    }
+
+    @Test
+    void fiveVotersThatTolerateOneRollbackRideOutTwoRestartsBesideADeadNode() {
+        try (var cluster = new TestCluster(directory, 5)) {
+            cluster.tuning = options -> options.withRollbackTolerance(1);
+            List<TestNode> followers = cluster.others(cluster.startAndFound().leader());
+            cluster.commit("a");
+
+            followers.subList(0, 3).forEach(TestNode::kill);
+            followers.subList(0, 2).forEach(TestNode::start);
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a");
+        }
+    }
+}

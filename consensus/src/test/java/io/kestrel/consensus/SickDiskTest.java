@@ -1,0 +1,109 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.SickDisk.State;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SickDiskTest {
+    private final Map<String, SickDisk> disks = new HashMap<>();
+
+    @TempDir
+    Path directory;
+
+    private TestCluster threeVoters() {
+        TestCluster cluster = new TestCluster(directory, 3);
+        cluster.tuning = options -> options.withDiskStallLimit(Duration.ofMillis(700));
+        cluster.nodes.forEach(node -> node.disk = diskOf(node)::wrap);
+        return cluster.startAndFound();
+    }
+
+    private SickDisk diskOf(TestNode node) {
+        return disks.computeIfAbsent(node.id, _ -> new SickDisk());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALLED", "FULL"})
+    void aLeaderHandsOverAndCatchesUpOnceItsDiskRecovers(State sickness) {
+        try (var cluster = threeVoters()) {
+            TestNode sick = cluster.leader();
+
+            diskOf(sick).state = sickness;
+            sick.offer("a");
+            cluster.commitAmong(cluster.others(sick), "a");
+            cluster.commitAmong(cluster.others(sick), "b");
+
+            cluster.await("it to say so", () -> sick.waitingFor().contains("this node's disk"));
+            cluster.await("it to apply from memory", () -> sick.applied().keys.contains("b"));
+            assertThat(sick.consensus().durableIndex())
+                    .isLessThanOrEqualTo(sick.log().lastIndex())
+                    .isLessThan(sick.applied().indexes.getLast());
+            diskOf(sick).state = State.WELL;
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
+    void anAppliedEntryIsNotDurableWhileTheDiskHoldsAStaleOneOfTheSameIndex() {
+        try (var cluster = threeVoters()) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode old = cluster.leader();
+            long shared = old.log().lastIndex();
+            cluster.isolate(old);
+            IntStream.range(0, 10).forEach(i -> old.offer("stale" + i));
+            cluster.await("the stale tail", () -> old.log().lastIndex() == shared + 10);
+            cluster.commitAmong(cluster.others(old), "b");
+
+            diskOf(old).state = State.STALLED;
+            cluster.wires.mend();
+
+            cluster.await("it to apply from memory", () -> old.applied().keys.contains("b"));
+            assertThat(old.consensus().durableIndex()).isEqualTo(shared);
+            diskOf(old).state = State.WELL;
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
+    void nothingCommitsWhileAMajorityOfDisksIsFull() {
+        try (var cluster = threeVoters()) {
+            TestNode leader = cluster.leader();
+            cluster.others(leader).forEach(follower -> diskOf(follower).state = State.FULL);
+
+            leader.offer("a");
+
+            Eventually.throughout(
+                    TestCluster.A_WHILE, () -> assertThat(leader.applied().keys).isEmpty());
+            disks.values().forEach(disk -> disk.state = State.WELL);
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+        }
+    }
+
+    @Test
+    void aFailedSyncIsFatalToThatNodeAlone() {
+        try (var cluster = threeVoters()) {
+            TestNode leader = cluster.leader();
+
+            diskOf(leader).state = State.SYNC_FAILS;
+            leader.offer("a");
+
+            cluster.await("the failure", () -> !leader.fatal.isEmpty());
+            assertThat(leader.fatal).singleElement().isInstanceOf(UncheckedIOException.class);
+            leader.fatal.clear();
+            diskOf(leader).state = State.WELL;
+            leader.kill();
+            cluster.commit("a");
+        }
+    }
+}

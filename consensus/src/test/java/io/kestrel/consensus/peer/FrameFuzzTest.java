@@ -1,0 +1,68 @@
+package io.kestrel.consensus.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.Mutations;
+import io.kestrel.model.Member;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class FrameFuzzTest {
+    private static final Hello HELLO =
+            new Hello("test", new UUID(1, 2), new Member("n1", "a:1", "b:2", "c:3", true), PeerNetwork.Lane.BULK);
+
+    private static byte[] bytesOf(Frame frame) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        frame.writeTo(out);
+        return out.toByteArray();
+    }
+
+    private static Frame read(byte[] bytes) throws IOException {
+        return Frame.readFrom(new ByteArrayInputStream(bytes), 1 << 20, () -> {});
+    }
+
+    @Test
+    void everyFlippedBitAndEveryCutIsNoticed() throws IOException {
+        byte[] whole = bytesOf(HELLO.toFrame());
+        assertThat(Hello.readFrom(new ByteArrayInputStream(whole))).isEqualTo(HELLO);
+
+        for (int bit = 0; bit < 8 * whole.length; bit++) {
+            byte[] flipped = whole.clone();
+            flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+            byte[] cut = Arrays.copyOf(whole, bit / 8);
+            assertThatThrownBy(() -> read(flipped)).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> read(cut)).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void aMangledHelloWithAGoodChecksumIsReadOrRefused() throws IOException {
+        int refused = 0;
+        for (long seed = 0; seed < 50_000; seed++) {
+            byte[] payload = Mutations.of(HELLO.toFrame().payload(), seed);
+            byte[] bytes = bytesOf(new Frame(Frame.Type.HELLO, Hello.PROTOCOL_VERSION, 0, payload));
+            try {
+                Hello.readFrom(new ByteArrayInputStream(bytes));
+            } catch (IOException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(1000, 49_000);
+    }
+
+    @Test
+    void anotherVersionOrAnOversizedFrameIsRefused() throws IOException {
+        byte[] later = bytesOf(new Frame(Frame.Type.HELLO, 2, 0, HELLO.toFrame().payload()));
+        byte[] large = bytesOf(new Frame(Frame.Type.HELLO, 1, 0, new byte[5000]));
+
+        assertThatThrownBy(() -> Hello.readFrom(new ByteArrayInputStream(later)))
+                .hasMessageContaining("protocol 2");
+        assertThatThrownBy(() -> Hello.readFrom(new ByteArrayInputStream(large)))
+                .hasMessageContaining("length 5000");
+    }
+}
