@@ -1,12 +1,18 @@
 package io.kestrel.cli;
 
 import io.kestrel.lab.cluster.JvmFlags;
+import java.util.List;
 
 /** Prints the JVM flags for a long-running command, so that the launcher needs no copy of them. */
 public final class LauncherFlags {
     private LauncherFlags() {}
 
     public static void main(String[] arguments) {
-        System.out.println(String.join(" ", arguments[0].equals("node") ? JvmFlags.forSpeed(1) : JvmFlags.forLoad()));
+        List<String> flags = switch (arguments[0]) {
+            case "node" -> JvmFlags.forSpeed(1);
+            case "bench" -> JvmFlags.forMeasuring();
+            default -> JvmFlags.forLoad();
+        };
+        System.out.println(String.join(" ", flags));
     }
 }

@@ -30,10 +30,8 @@ public final class JvmFlags {
     /** For a node that must be fast, and shares this machine with {@code nodes - 1} others and their clients. */
     public static List<String> forSpeed(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
-        long memoryMib =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / MIB;
         // Half of the memory is left to the page cache and the index, and clients count as one more node.
-        long heapMib = Math.clamp(memoryMib / 2 / (nodes + 1), 256, 4096);
+        long heapMib = Math.clamp(memoryMib() / 2 / (nodes + 1), 256, 4096);
         int collectorThreads = Math.clamp(cores / nodes, 1, 8);
         List<String> flags = new ArrayList<>(required());
         flags.add("-Xms" + heapMib + "m");
@@ -54,11 +52,24 @@ public final class JvmFlags {
         return List.copyOf(flags);
     }
 
+    /** For a benchmark's driver, whose own pauses would count as the store's waits. */
+    public static List<String> forMeasuring() {
+        List<String> flags = new ArrayList<>(required());
+        flags.addAll(List.of("-XX:InitialRAMPercentage=4", "-XX:MaxRAMPercentage=25", "-XX:+UseZGC"));
+        // Left alone, ZGC would spread over the whole heap, and the first touch of each page is slow.
+        flags.add("-XX:SoftMaxHeapSize=" + Math.min(memoryMib() / 8, 6144) + "m");
+        return List.copyOf(flags);
+    }
+
     /** For a node under light load that should start quickly and leave the cores to others, as in tests. */
     public static List<String> light() {
         List<String> flags = new ArrayList<>(required());
         flags.addAll(List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
         return List.copyOf(flags);
+    }
+
+    private static long memoryMib() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / MIB;
     }
 
     private static boolean hasHugePages() {

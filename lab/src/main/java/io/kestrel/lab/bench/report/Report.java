@@ -102,7 +102,7 @@ public final class Report {
         figures.forEach((name, value) -> json.set(name, json(value)));
         json.set(
                 "missed",
-                json(targets.stream().filter(t -> !t.met()).map(Target::name).toList()));
+                json(targets.stream().filter(Target::missed).map(Target::name).toList()));
         json.set("notes", json(notes));
         return json;
     }

@@ -14,6 +14,10 @@ public record Target(String name, double measured, boolean upper, double bound) 
         return upper ? measured <= bound : measured >= bound;
     }
 
+    boolean missed() {
+        return !met() && !Double.isNaN(measured);
+    }
+
     String verdict() {
         if (Double.isNaN(measured)) return "not measured";
         return met() ? "met" : "MISSED";
