@@ -96,6 +96,7 @@ final class Members {
      * back. Returns true if the leader is a new one.
      */
     boolean learn(Node node, Wire.Replies replies) {
+        if (replies.getMembersChanged()) refreshAtTick = 0;
         if (replies.hasLeader()) {
             if (node.equals(leader)) leader = null;
             String address = replies.getLeader().getGrpcAddress();

@@ -153,6 +153,11 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public List<Member> members() {
+        return status().members();
+    }
+
+    @Override
     public CompletableFuture<UUID> found() {
         return step("found").thenApply(_ -> history);
     }

@@ -49,4 +49,7 @@ public interface EventStore {
     /** Cheap enough to ask for every request. Null while no leader is known. */
     @Nullable
     Member leader();
+
+    /** As in {@link #status}, without the cost of the rest. */
+    List<Member> members();
 }

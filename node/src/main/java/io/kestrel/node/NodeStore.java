@@ -61,4 +61,9 @@ record NodeStore(Appends appends, Reads reads, Subscriptions subscriptions, Cons
     public @Nullable Member leader() {
         return consensus.leader();
     }
+
+    @Override
+    public List<Member> members() {
+        return consensus.members();
+    }
 }
