@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Tells a node that its disk is from another history of a cluster with the same name. */
 final class ForeignHistory {
-    private static final Duration ASK_LIMIT = Duration.ofMillis(500);
+    /** Long, because a cold process on a busy machine is slow to connect. Only voters that are silent use it up. */
+    private static final Duration ASK_LIMIT = Duration.ofSeconds(5);
 
     private ForeignHistory() {}
 
@@ -22,12 +23,13 @@ final class ForeignHistory {
                         options.directory(), network.cluster(), network.self().id())
                 .history();
         if (own == null) return;
-        options.voters().entrySet().stream()
+        CompletableFuture<Void> oneAgrees = new CompletableFuture<>();
+        CompletableFuture<?>[] answers = options.voters().entrySet().stream()
                 .filter(voter -> !voter.getKey().equals(network.self().id()))
                 .map(voter -> network.call(voter.getValue(), Services.NOTHING, new byte[0], ASK_LIMIT)
-                        .exceptionally(_ -> new byte[0]))
-                .toList()
-                .forEach(CompletableFuture::join);
+                        .handle((_, _) -> own.equals(network.historyAt(voter.getValue())) && oneAgrees.complete(null)))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(oneAgrees, CompletableFuture.allOf(answers)).join();
         check(options, network, own);
     }
 
