@@ -1,9 +1,9 @@
 package io.kestrel.cli;
 
-import io.kestrel.cli.demo.DemoCommand;
-import  io.kestrel.cli.bench.BenchCommand;
+import io.kestrel.cli.bench.BenchCommand;
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
+import io.kestrel.cli.demo.DemoCommand;
 import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AppendCommand;
 import io.kestrel.cli.remote.InitCommand;
@@ -47,7 +47,8 @@ import picocli.CommandLine.ScopeType;
           0 done, 1 failed, 2 invalid, 3 conflict, 4 unavailable, 5 outcome unknown""")
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
-            DemoCommand.class, UpCommand.class,
+            DemoCommand.class,
+            UpCommand.class,
             DownCommand.class,
             NodeCommand.class,
             InitCommand.class,

@@ -1,9 +1,5 @@
 package io.kestrel.cli.demo;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.load.OnSalePlan;
@@ -12,14 +8,26 @@ import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.cluster.LocalCluster;
 import io.kestrel.lab.cluster.LocalNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** The demo's course of events, told as it happens. */
 final class Demo {
     private static final Duration CROWD_ARRIVES_WITHIN = Duration.ofSeconds(1);
     private static final int BAR_WIDTH = 30;
 
-    record Result(OnSalePlan plan, long events, long crowdSales, long unanswered, double longestGapMs, List<String> violations) {
-        boolean passed() { return violations.isEmpty() && unanswered == 0; }
+    record Result(
+            OnSalePlan plan,
+            long events,
+            long crowdSales,
+            long unanswered,
+            double longestGapMs,
+            List<String> violations) {
+        boolean passed() {
+            return violations.isEmpty() && unanswered == 0;
+        }
     }
 
     private final LocalCluster cluster;
@@ -34,13 +42,16 @@ final class Demo {
         this.narrator = narrator;
         scale = rate / OnSalePlan.FULL_RATE;
         act = length.dividedBy(4);
-        plan = OnSalePlan.scaled(scale, ThreadLocalRandom.current().nextLong()).withWarmUp(act.multipliedBy(2)).lasting(length);
+        plan = OnSalePlan.scaled(scale, ThreadLocalRandom.current().nextLong())
+                .withWarmUp(act.multipliedBy(2))
+                .lasting(length);
     }
 
     Result run() {
         startCluster();
-        narrator.accept("%nOn sale: %,d seats in %,d shows, to %,d fans through %,d application servers, rising to %,.0f appends a second."
-                .formatted(plan.seats(), plan.shows(), plan.fans(), plan.servers(), plan.rate()));
+        narrator.accept(
+                "%nOn sale: %,d seats in %,d shows, to %,d fans through %,d application servers, rising to %,.0f appends a second."
+                        .formatted(plan.seats(), plan.shows(), plan.fans(), plan.servers(), plan.rate()));
         try (TestBed bed = TestBed.on(cluster, new Timeline(this::showProgress), scale);
                 OnSale sale = OnSale.start(bed, plan)) {
             selling = true;
@@ -50,7 +61,13 @@ final class Demo {
             narrator.accept("The sale is over. Reading the whole log from every node ...");
             List<String> violations = sale.stopAndAudit();
             long crowdSales = phase.hotSales().count() - phase.hotSales().unanswered();
-            return new Result(plan, cluster.leader().awaitReady().head().value(), crowdSales, phase.unanswered(), phase.longestGapMs(), violations);
+            return new Result(
+                    plan,
+                    cluster.leader().awaitReady().head().value(),
+                    crowdSales,
+                    phase.unanswered(),
+                    phase.longestGapMs(),
+                    violations);
         }
     }
 
@@ -59,12 +76,15 @@ final class Demo {
         cluster.startAll();
         cluster.found();
         cluster.awaitReady();
-        for (LocalNode node : cluster.nodes()) narrator.accept("  %s  pid %d  http://%s/v1/status".formatted(node, node.pid(), node.spec().http()));
+        for (LocalNode node : cluster.nodes())
+            narrator.accept("  %s  pid %d  http://%s/v1/status"
+                    .formatted(node, node.pid(), node.spec().http()));
     }
 
     private void loseTheLeaderInARush(OnSale sale) {
         LocalNode victim = cluster.leader();
-        narrator.accept("A stadium opens: %,d buyers in one second, all with a code that has %,d uses.".formatted(plan.crowd(), plan.promoUses()));
+        narrator.accept("A stadium opens: %,d buyers in one second, all with a code that has %,d uses."
+                .formatted(plan.crowd(), plan.promoUses()));
         sale.openHotShow(CROWD_ARRIVES_WITHIN);
         Pacer.sleep(CROWD_ARRIVES_WITHIN.dividedBy(4));
 
@@ -85,7 +105,12 @@ final class Demo {
         double committed = timeline.latest(Timeline.Chart.RATE).getOrDefault("committed", 0.0);
         Double waitMs = timeline.latest(Timeline.Chart.WAIT).get("buyers");
         String bar = "#".repeat(Math.clamp(Math.round(BAR_WIDTH * committed / plan.rate()), 0, BAR_WIDTH));
-        narrator.accept("  %3.0f s  %s%s %,7.0f commits/s%s".formatted(timeline.seconds(), bar, ".".repeat(BAR_WIDTH - bar.length()), committed,
-                waitMs == null ? "" : "   p99 wait %,6.1f ms".formatted(waitMs)));
+        narrator.accept("  %3.0f s  %s%s %,7.0f commits/s%s"
+                .formatted(
+                        timeline.seconds(),
+                        bar,
+                        ".".repeat(BAR_WIDTH - bar.length()),
+                        committed,
+                        waitMs == null ? "" : "   p99 wait %,6.1f ms".formatted(waitMs)));
     }
 }

@@ -1,37 +1,55 @@
 package io.kestrel.cli.demo;
 
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.OperatingSystemMXBean;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.Output;
+import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.cluster.ClusterOptions;
 import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "demo", sortOptions = false, description = {"Run an on-sale, kill the leader, and audit the rules.",
-        "It starts three nodes in a temporary folder, sizes the sale to this machine, and cleans up after itself."})
+@Command(
+        name = "demo",
+        sortOptions = false,
+        description = {
+            "Run an on-sale, kill the leader, and audit the rules.",
+            "It starts three nodes in a temporary folder, sizes the sale to this machine, and cleans up after itself."
+        })
 public final class DemoCommand implements Callable<Integer> {
     /** The nodes and the buyers share the cores. This leaves them room, as the demo is not a benchmark. */
-    private static final int APPENDS_PER_CORE = 600;
-    private static final int FEW_CORES = 4;
+    private static final int APPENDS_PER_CORE = 500;
+
+    private static final int FEW_CORES = 8;
+    private static final Duration LOAD_SAMPLE = Duration.ofMillis(400);
     private static final int LEAST_SECONDS = 4;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Appends a second. Default: " + APPENDS_PER_CORE + " for each core.")
-    int rate = APPENDS_PER_CORE * Runtime.getRuntime().availableProcessors();
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Appends a second. Default: " + APPENDS_PER_CORE + " for each idle core.")
+    @Nullable
+    Integer rate;
 
-    @Option(names = "--seconds", paramLabel = "N", description = "About how long the sale lasts. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "About how long the sale lasts. Default: ${DEFAULT-VALUE}.")
     int seconds = 20;
 
     @Mixin
@@ -39,27 +57,44 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (rate < 1 || seconds < LEAST_SECONDS) throw CommandFailure.invalid("The demo needs a --rate above 0, and " + LEAST_SECONDS + " --seconds or more.");
+        int cores = idleCores();
+        int perSecond = rate != null ? rate : APPENDS_PER_CORE * cores;
+        if (perSecond < 1 || seconds < LEAST_SECONDS)
+            throw CommandFailure.invalid(
+                    "The demo needs a --rate above 0, and " + LEAST_SECONDS + " --seconds or more.");
         ClusterOptions options = ClusterOptions.in(Files.createTempDirectory("kestrel-demo-"));
         // On few cores, four optimising compilers would take longer than the sale.
-        LocalCluster cluster = LocalCluster.prepare(Runtime.getRuntime().availableProcessors() <= FEW_CORES ? options.light() : options);
+        LocalCluster cluster = LocalCluster.prepare(cores <= FEW_CORES ? options.light() : options);
         var keepEvidence = new AtomicBoolean();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             cluster.close();
             if (!keepEvidence.get()) Folders.delete(cluster.dir());
         }));
         try (cluster) {
-            Demo.Result result = new Demo(cluster, rate, Duration.ofSeconds(seconds), output::note).run();
-            keepEvidence.set(!result.passed());
+            Demo.Result result = new Demo(cluster, perSecond, Duration.ofSeconds(seconds), output::note).run();
+            keepEvidence.set(!result.violations().isEmpty());
             output.result(() -> describe(result, cluster.dir()), () -> toJson(result));
             return result.passed() ? ExitCode.OK : ExitCode.FAILED;
         }
     }
 
+    private static int idleCores() {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        // The load is measured from one call to the next, and is negative where it is not known.
+        system.getCpuLoad();
+        Pacer.sleep(LOAD_SAMPLE);
+        double idle = 1 - Math.max(0, system.getCpuLoad());
+        return Math.max(1, (int) Math.round(idle * Runtime.getRuntime().availableProcessors()));
+    }
+
     private static String describe(Demo.Result result, Path dir) {
-        if (!result.passed()) {
-            return "\nAudit FAILED, with %,d calls unanswered. The nodes' data and logs are kept in %s.\n%s"
-                    .formatted(result.unanswered(), dir, String.join("\n", result.violations()));
+        if (!result.violations().isEmpty()) {
+            return "\nAudit FAILED. The nodes' data and logs are kept in " + dir + ".\n"
+                    + String.join("\n", result.violations());
+        }
+        if (result.unanswered() > 0) {
+            return "%nNo rule was broken, but %,d calls got no answer in time. If this machine is busy, try a lower --rate."
+                    .formatted(result.unanswered());
         }
         return """
 
@@ -71,13 +106,18 @@ public final class DemoCommand implements Callable<Integer> {
                   - every subscriber saw exactly the log
 
                 Commits paused for at most %,.0f ms, and every buyer got an answer.
-                Next: './kestrel up' starts a cluster to try for yourself, and './kestrel bench onsale' measures one."""
-                .formatted(result.events(), result.plan().promoUses(), result.plan().crowd(), result.crowdSales(), result.longestGapMs());
+                Next: './kestrel up' starts a cluster to try for yourself, and './kestrel bench onsale' measures one.""".formatted(
+                        result.events(),
+                        result.plan().promoUses(),
+                        result.plan().crowd(),
+                        result.crowdSales(),
+                        result.longestGapMs());
     }
 
     private static JsonNode toJson(Demo.Result result) {
-        ObjectNode json = JsonNodeFactory.instance.objectNode()
-                .put("audit", result.passed() ? "ok" : "failed")
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("audit", result.violations().isEmpty() ? "ok" : "failed")
                 .put("seed", result.plan().seed())
                 .put("events", result.events())
                 .put("unanswered", result.unanswered())

@@ -11,6 +11,7 @@ import io.kestrel.cli.Table;
 import io.kestrel.model.Member;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -100,9 +101,26 @@ public final class MemberCommand {
                 "A restarted node cannot tell whether its disk is an old copy, so it waits for the others. When a machine is gone for good, this ends the wait. "
                         + "Vouching for a disk that was restored or rolled back can lose acknowledged events."
             })
-    void vouch(@Parameters(paramLabel = "ID") String id, @Mixin Connection connection, @Mixin Output output) {
-        new Operator(connection, output).ask(Survey.of(connection), id, "vouching for " + id, admin -> admin.vouch());
+    void vouch(
+            @Parameters(paramLabel = "ID", arity = "0..1", description = "Default: the one node given with --connect.")
+                    @Nullable
+                    String named,
+            @Mixin Connection connection,
+            @Mixin Output output) {
+        Survey survey = Survey.of(connection);
+        String id = named != null ? named : theOneNodeAt(connection.addresses(), survey);
+        new Operator(connection, output).ask(survey, id, "vouching for " + id, admin -> admin.vouch());
         done(output, id + "'s disk is trusted.");
+    }
+
+    private static String theOneNodeAt(List<String> addresses, Survey survey) {
+        if (addresses.size() != 1)
+            throw CommandFailure.invalid("Say which node you vouch for, as in 'kestrel member vouch n2'.");
+        // A survey learns of other nodes only from this one, so it has answered.
+        return survey.answers()
+                .getOrDefault(addresses.getFirst(), Optional.empty())
+                .orElseThrow()
+                .node();
     }
 
     private static void addVoter(String id, Address peer, Connection connection, Output output) {

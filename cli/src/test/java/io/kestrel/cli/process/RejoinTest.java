@@ -1,0 +1,178 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.ExitCode;
+import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.cluster.LocalCluster;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A node that returns with an empty or old disk catches up before it votes or answers. */
+class RejoinTest extends RealProcessTest {
+    /** How long a cluster that must not elect is watched: several election timeouts. */
+    private static final Duration WATCH = Duration.ofSeconds(4);
+
+    @Test
+    void aWipedLeaderRejoinsUnderLoadWithTheSameCommand() {
+        start(3);
+        Buyers buyers = startBuyers();
+        LocalNode node = cluster.leader();
+
+        node.kill();
+        node.wipe();
+        node.start();
+        node.awaitReady();
+        buyers.awaitMoreSales();
+
+        audit(buyers);
+    }
+
+    @Test
+    void aRolledBackFollowerRejoinsUnderLoad() {
+        start(3);
+        Buyers buyers = startBuyers();
+        LocalNode node = cluster.followers().getFirst();
+        Path old = copyOfDisk(node);
+        buyers.awaitMoreSales();
+
+        node.kill();
+        Folders.copy(old, node.dataDir());
+        node.start();
+        node.awaitReady();
+        buyers.awaitMoreSales();
+
+        audit(buyers);
+    }
+
+    @Test
+    void aWipedNodeCannotHelpOneThatMissedASaleToLead() {
+        start(3);
+        theOnlyOtherWitnessOfASaleLosesIt(LocalNode::wipe);
+    }
+
+    @Test
+    void aRolledBackNodeCannotHelpOneThatMissedASaleToLead() {
+        start(3);
+        Map<LocalNode, Path> old = new HashMap<>();
+        for (LocalNode node : cluster.nodes()) old.put(node, copyOfDisk(node));
+        theOnlyOtherWitnessOfASaleLosesIt(node -> Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir()));
+    }
+
+    @Test
+    void aWipedMajorityStopsAndSaysSo() {
+        start(3);
+        committed(client().append(sale("A1", "ada")));
+        cluster.killAll();
+        cluster.node("n1").wipe();
+        cluster.node("n2").wipe();
+
+        cluster.startAll();
+
+        nothingIsServedBy(cluster.nodes());
+        assertThat(kestrel("status").endedWith(ExitCode.UNAVAILABLE).out()).containsPattern("lost|empty");
+        assertThat(kestrel("init").exitCode())
+                .as("founding anew over a surviving disk")
+                .isNotZero();
+    }
+
+    @Test
+    void emptyNodesFoundNothingUntilInitAndThenOnlyOnce() {
+        cluster = closedAfterwards(LocalCluster.prepare(options(3)));
+        cluster.startAll();
+        nothingIsServedBy(cluster.nodes());
+        assertThat(kestrel("status").out()).contains("kestrel init");
+
+        String history =
+                kestrel("init", "--json").succeeded().json().path("history").asText();
+        committed(client().append(sale("A1", "ada")));
+
+        assertThat(kestrel("init").exitCode()).isNotZero();
+        assertThat(kestrel("status", "--json")
+                        .succeeded()
+                        .json()
+                        .path("history")
+                        .asText())
+                .isEqualTo(history);
+        assertThat(logOfEveryNode()).hasSize(1);
+    }
+
+    @Test
+    void anOperatorVouchesForDisksWhenAMachineIsGoneForGood() {
+        start(3);
+        Position sold = committed(client().append(sale("A1", "ada"))).last();
+        logOfEveryNode();
+        cluster.killAll();
+        List<LocalNode> survivors = cluster.allBut(cluster.node("n3"));
+        survivors.forEach(LocalNode::start);
+        nothingIsServedBy(survivors);
+        assertThat(kestrel("status").out()).contains("kestrel member vouch");
+
+        kestrel("member", "vouch").endedWith(ExitCode.INVALID);
+        kestrel("member", "vouch", "n1").succeeded();
+        CommandRun.of("member", "vouch", "--connect", cluster.node("n2").spec().grpc())
+                .succeeded();
+
+        assertThat(client().append(sale("A1", "bo")))
+                .isEqualTo(new AppendResult.Conflict(new AppendResult.BrokenClause(0, sold)));
+        committed(client().append(sale("A2", "bo")));
+    }
+
+    /** With plain Raft the forgetful node and the absent one would be a majority, and would sell the seat again. */
+    private void theOnlyOtherWitnessOfASaleLosesIt(Consumer<LocalNode> loseData) {
+        LocalNode leader = cluster.leader();
+        LocalNode witness = cluster.allBut(leader).getFirst();
+        LocalNode absent = cluster.allBut(leader).getLast();
+        absent.kill();
+        Position sold = committed(at(leader).settle(sale("A1", "ada"))).last();
+
+        leader.kill();
+        witness.kill();
+        loseData.accept(witness);
+        witness.start();
+        absent.start();
+        nothingIsServedBy(List.of(witness, absent));
+
+        leader.start();
+        for (LocalNode node : cluster.nodes()) {
+            assertThat(at(node).settle(sale("A1", "bo")))
+                    .isEqualTo(new AppendResult.Conflict(new AppendResult.BrokenClause(0, sold)));
+        }
+    }
+
+    private void nothingIsServedBy(List<LocalNode> nodes) {
+        nodes.forEach(node -> node.await("saying what it waits for", status -> status.waitingFor() != null));
+        long end = System.nanoTime() + WATCH.toNanos();
+        await("the end of the watch", () -> {
+            for (LocalNode node : nodes) {
+                assertThat(node.isReady()).as("%s is ready", node).isFalse();
+                assertThat(at(node).tryOnce(sale("A1", "eve")))
+                        .matches(answer -> !Direct.isFinal(answer), "is Refused or Unknown");
+                assertThat(at(node).tryReadOnce(Selection.count(Query.ALL), Consistency.ANY))
+                        .isEmpty();
+            }
+            return System.nanoTime() - end > 0;
+        });
+    }
+
+    private Path copyOfDisk(LocalNode node) {
+        Path copy = dir.resolve("old-" + node);
+        node.kill();
+        Folders.copy(node.dataDir(), copy);
+        node.start();
+        node.awaitReady();
+        return copy;
+    }
+}
