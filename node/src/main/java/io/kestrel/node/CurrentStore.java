@@ -57,4 +57,9 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     public @Nullable Member leader() {
         return current.get().leader();
     }
+
+    @Override
+    public List<Member> members() {
+        return current.get().members();
+    }
 }

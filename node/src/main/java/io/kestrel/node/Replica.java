@@ -61,6 +61,7 @@ final class Replica implements AutoCloseable {
         NodeSize size = config.size();
 
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
+        Consensus.checkFolder(config.consensus(), network);
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.setAsideAfter(keepThroughIndex);
         healing = own(new Healing(config, log, network, incidents, remedy));

@@ -15,10 +15,14 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Bugs that other stores have had in conditions, indexes and files, each as a scenario on nodes with tiny segments. */
@@ -135,7 +139,39 @@ class StorageBugsOfOtherStoresTest extends RealProcessTest {
         }
     }
 
+    /** NATS, as found by Jepsen. */
+    @Test
+    void damageOnAMinorityLosesNoAcknowledgedSale() throws IOException {
+        startTiny(3);
+        Buyers buyers = startBuyers();
+        buyers.awaitMoreSales();
+        LocalNode damaged = cluster.leader();
+        cluster.killAll();
+        List<Path> segments = segmentsOf(damaged);
+        flipABit(segments.get(segments.size() / 2));
+        Files.write(segments.getLast(), new byte[0]);
+
+        cluster.startAll();
+        buyers.awaitMoreSales();
+
+        audit(buyers);
+    }
+
     private void startTiny(int nodes) {
         start(options(nodes).customise(spec -> spec.plusArguments("--size", "tiny")));
+    }
+
+    private static List<Path> segmentsOf(LocalNode node) throws IOException {
+        try (Stream<Path> files = Files.list(node.dataDir().resolve("log"))) {
+            return files.filter(file -> file.toString().endsWith(".log"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static void flipABit(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
     }
 }
