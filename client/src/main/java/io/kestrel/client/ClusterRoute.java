@@ -98,7 +98,7 @@ final class ClusterRoute extends Route {
         members.refreshIfDue();
         boolean reviewing = loop.ticks() % REVIEW_EVERY_TICKS == reviewPhase;
         boolean appendsStuck = !appendRetries.isEmpty();
-        for (Node node : List.copyOf(members.all())) {
+        for (Node node : members.all()) {
             Exchange exchange = node.openExchange();
             if (exchange == null) continue;
             exchange.tick();

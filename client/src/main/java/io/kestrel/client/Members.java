@@ -4,7 +4,6 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ final class Members {
     private final Route route;
     private final List<String> seeds;
     private final Map<String, Node> nodes = new LinkedHashMap<>();
+    private List<Node> snapshot = List.of();
     private @Nullable Node leader;
     private @Nullable Node reader;
     private long term;
@@ -34,12 +34,15 @@ final class Members {
         seeds.forEach(this::at);
     }
 
-    Collection<Node> all() {
-        return nodes.values();
+    /** A snapshot, so callers may cause nodes to come and go while they walk it. */
+    List<Node> all() {
+        return snapshot;
     }
 
     Node at(String address) {
-        return nodes.computeIfAbsent(address, added -> new Node(added, route));
+        Node node = nodes.computeIfAbsent(address, added -> new Node(added, route));
+        if (snapshot.size() != nodes.size()) snapshot = List.copyOf(nodes.values());
+        return node;
     }
 
     @Nullable
@@ -149,10 +152,11 @@ final class Members {
                 || listed.isEmpty()
                 || listed.size() < status.members().size()) return;
 
-        for (Node node : List.copyOf(nodes.values())) {
+        for (Node node : all()) {
             node.member = listed.contains(node.address);
             if (node.member || seeds.contains(node.address) || node.equals(leader) || !node.isShunned()) continue;
             nodes.remove(node.address);
+            snapshot = List.copyOf(nodes.values());
             node.close("it has left the cluster");
         }
         refreshIn(REFRESH_TICKS);

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 abstract class Route {
     static final String CLOSED = "the client is closed";
 
+    private static final long SWEEP_REST_NANOS_PER_CALL = 200_000;
+    private static final long LONGEST_SWEEP_REST_NANOS = 100_000_000;
+
     final Loop loop;
     final ChannelCredentials credentials;
     final Counters counters = new Counters();
@@ -170,6 +173,9 @@ abstract class Route {
             if (nowNanos - call.deadlineNanos >= 0) late.add(call);
             else if (call.deadlineNanos - earliestDeadlineNanos < 0) earliestDeadlineNanos = call.deadlineNanos;
         }
+        // Under a backlog some deadline is always due, and the walk must not take the time that would clear it.
+        long restedNanos = nowNanos + Math.min(calls.size() * SWEEP_REST_NANOS_PER_CALL, LONGEST_SWEEP_REST_NANOS);
+        if (earliestDeadlineNanos - restedNanos < 0) earliestDeadlineNanos = restedNanos;
         late.forEach(this::giveUp);
     }
 

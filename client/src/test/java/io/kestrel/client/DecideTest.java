@@ -172,6 +172,35 @@ class DecideTest {
         assertThat(stuck).isNotDone();
     }
 
+    @Test
+    void aCrowdOnALargeLimitWastesFewAppendsAndSharesItsRefusalsReads() {
+        Limit hundred = Limit.atMost(100, Query.ofTypes("Used")).less(Query.ofTypes("Returned"));
+
+        var outcomes = together(client, Collections.nCopies(2000, use(hundred, 1)));
+
+        assertThat(outcomes)
+                .filteredOn(Accepted.class::isInstance)
+                .hasSize(100)
+                .allMatch(sale -> sale.conflicts() == 0);
+        assertThat(outcomes).filteredOn(Declined.class::isInstance).hasSize(1900);
+        assertThat(client.stats().appends()).isLessThanOrEqualTo(204);
+        assertThat(client.stats().reads()).isLessThan(400);
+
+        cluster.log.add(Event.of("Returned"));
+        assertThat(client.decide(use(hundred, 1))).isInstanceOf(Accepted.class);
+    }
+
+    @Test
+    void aDecisionWaitingAtALargeLimitIsRefusedAtItsOwnDeadline() {
+        cluster.onAppend = group -> null;
+        Decision<String> buyer = use(Limit.atMost(100, Query.ofTypes("Used")), 1);
+        start(client, Collections.nCopies(10, buyer));
+
+        Outcome<String> waiting = client.withTimeout(Duration.ofMillis(100)).decide(buyer);
+
+        assertThat(((Failed<String>) waiting).answer()).isInstanceOf(AppendResult.Refused.class);
+    }
+
     /** Buyers share seats and fans as well as the code, so members of one group depend on each other in every way. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

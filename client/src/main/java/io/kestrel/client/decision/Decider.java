@@ -3,7 +3,6 @@ package io.kestrel.client.decision;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Query;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Runs a client's decisions. Those that would conflict with each other queue in one {@link Lane}, which sends them as a
- * group; all others run side by side. Applications reach it through the client's {@code decide}.
+ * group, and a crowd on one large limit passes a {@link Gate}. All others run side by side. Applications reach it through
+ * the client's {@code decide}.
  *
  * <p>Confined to one thread: the one behind {@code loop}.
  */
@@ -22,8 +23,12 @@ public final class Decider {
     private final Store store;
     private final Executor loop;
     private final int mostPending;
-    private final Map<Query, Lane> laneByQuery = new HashMap<>();
-    private final Set<Lane> lanes = new HashSet<>();
+    private final Map<Query, Lane> lanes = new HashMap<>();
+    private final Map<Query, Gate> gates = new HashMap<>();
+
+    /** A decision alone in its lane needs no watching: its read or append has the same deadline as it has. */
+    private final Set<Lane> sharedLanes = new HashSet<>();
+
     private int pending;
 
     public Decider(Store store, Executor loop, int mostPending) {
@@ -40,35 +45,60 @@ public final class Decider {
             return;
         }
         pending++;
-        laneFor(decision.exclusiveQueries()).join(call);
-    }
-
-    /** Answers those whose deadline has passed, even if their lane is still waiting on behalf of others. */
-    public void expire(long nowNanos) {
-        if (lanes.isEmpty()) return;
-        // Answers run the caller's code, which may decide again, so they wait until the walk is over.
-        List<Pending<?>> late = new ArrayList<>();
-        for (Lane lane : lanes) lane.collectLate(nowNanos, late);
-        for (Pending<?> call : late) call.abandon("the deadline passed before the decision was settled");
-    }
-
-    private Lane laneFor(List<Query> exclusive) {
-        for (Query query : exclusive) {
-            Lane busy = laneByQuery.get(query);
-            if (busy != null) return busy;
+        Decision.Bound<R> large = decision.largeLimit();
+        if (large == null) {
+            join(call, decision.exclusiveQueries());
+            return;
         }
-        Lane lane = new Lane(store, loop, exclusive, this);
-        lanes.add(lane);
-        for (Query query : exclusive) laneByQuery.put(query, lane);
-        return lane;
+        Gate gate = gates.computeIfAbsent(large.limit().taken(), Gate::new);
+        call.gate = gate;
+        gate.waiting.add(call);
+        open(gate);
     }
 
-    void left(int calls) {
-        pending -= calls;
+    /** Answers those whose deadline has passed while they were waiting for others. */
+    public void expire(long nowNanos) {
+        if (sharedLanes.isEmpty() && gates.isEmpty()) return;
+        gates.values().removeIf(gate -> gate.isIdle(nowNanos));
+        // Answers run the caller's code, which may decide again, so they wait until the walk is over.
+        Stream.concat(
+                        sharedLanes.stream().flatMap(Lane::calls),
+                        gates.values().stream().flatMap(gate -> gate.waiting.stream()))
+                .filter(call -> nowNanos - call.deadlineNanos >= 0 && !call.outcome.isDone())
+                .toList()
+                .forEach(call -> call.abandon("the deadline passed before the decision was settled"));
+    }
+
+    private void open(Gate gate) {
+        for (Pending<?> call = gate.admit(); call != null; call = gate.admit()) {
+            call.needsFreshRead = gate.expectsNo();
+            join(call, gate.expectsNo() ? List.of(gate.limited) : call.decision.exclusiveQueries());
+        }
+    }
+
+    private void join(Pending<?> call, List<Query> contested) {
+        for (Query query : contested) {
+            Lane busy = lanes.get(query);
+            if (busy == null) continue;
+            sharedLanes.add(busy);
+            busy.join(call);
+            return;
+        }
+        Lane lane = new Lane(store, loop, contested, this);
+        for (Query query : contested) lanes.put(query, lane);
+        lane.join(call);
+    }
+
+    /** The call has its outcome, and its lane has let go of it. */
+    void left(Pending<?> call) {
+        pending--;
+        if (call.gate == null) return;
+        call.gate.left(call);
+        open(call.gate);
     }
 
     void retire(Lane lane, List<Query> queries) {
-        lanes.remove(lane);
-        for (Query query : queries) laneByQuery.remove(query, lane);
+        if (!sharedLanes.isEmpty()) sharedLanes.remove(lane);
+        for (Query query : queries) lanes.remove(query, lane);
     }
 }

@@ -25,7 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decision<R> {
     /** A limit, with the counts that it needs and what to say when it is reached. */
-    record Bound<R>(Limit limit, Selection taken, @Nullable Selection givenBack, R reason) {}
+    record Bound<R>(Limit limit, Selection taken, @Nullable Selection givenBack, R reason) {
+        private static final long LARGE = 64;
+
+        /** Large enough for a crowd to share, and for the events that break it to be too many to send back. */
+        boolean isLarge() {
+            return !limit.plain() && limit.most() > LARGE;
+        }
+    }
 
     /** The first half of a decision. */
     public static final class Given {
@@ -82,6 +89,14 @@ public final class Decision<R> {
      */
     public Decision<R> withKey(String newKey) {
         return new Decision<>(facts, rule, bounds, Objects.requireNonNull(newKey, "key"));
+    }
+
+    @Nullable
+    Bound<R> largeLimit() {
+        for (Bound<R> bound : bounds) {
+            if (bound.isLarge()) return bound;
+        }
+        return null;
     }
 
     /** Everything that must be read. */

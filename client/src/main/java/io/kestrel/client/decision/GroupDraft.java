@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * sound because the store commits no member of a group unless all earlier ones committed just before it.
  */
 final class GroupDraft {
-    /** Above this, the events that break a limit are too many to be worth sending back. */
-    private static final long SMALL_LIMIT = 64;
-
     /** @param assumesEarlierMembers the "no" rests on events that are not committed yet, so it may not hold */
     record Refusal<R>(R reason, boolean assumesEarlierMembers) {}
 
@@ -61,7 +58,7 @@ final class GroupDraft {
             // The store counts earlier members' uses among those after the reading, and room has allowed for them.
             Reading read = readings.get(bound.taken());
             clauses.add(new Clause(bound.limit().taken(), read.asOf(), room + (taken - read.count())));
-            missedAreFew &= bound.limit().most() <= SMALL_LIMIT;
+            missedAreFew &= !bound.isLarge();
         }
         for (Fact<?> fact : decision.facts) guard(fact.selection(), clauses);
         for (Decision.Bound<R> bound : decision.bounds) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,9 @@ final class Lane {
     private final Executor loop;
     private final List<Query> queries;
     private final Decider decider;
-    private final List<Pending<?>> queue = new ArrayList<>(2);
+    private List<Pending<?>> queue = new ArrayList<>(2);
     private final Readings readings = new Readings();
+    private boolean started;
 
     Lane(Store store, Executor loop, List<Query> queries, Decider decider) {
         this.store = store;
@@ -50,19 +52,20 @@ final class Lane {
     void join(Pending<?> call) {
         queue.add(call);
         // Not at once, so that a crowd that arrives together shares the first round.
-        if (queue.size() == 1) loop.execute(this::startRound);
+        if (!started) nextRound();
+        started = true;
     }
 
-    void collectLate(long nowNanos, List<Pending<?>> late) {
-        for (Pending<?> call : queue) {
-            if (nowNanos - call.deadlineNanos >= 0) late.add(call);
-        }
+    Stream<Pending<?>> calls() {
+        return queue.stream();
     }
 
     private void startRound() {
-        int before = queue.size();
-        queue.removeIf(call -> call.outcome.isDone());
-        decider.left(before - queue.size());
+        List<Pending<?>> done = new ArrayList<>(queue.size());
+        List<Pending<?>> open = new ArrayList<>();
+        for (Pending<?> call : queue) (call.outcome.isDone() ? done : open).add(call);
+        queue = open;
+        done.forEach(decider::left);
         if (queue.isEmpty()) {
             decider.retire(this, queries);
             return;

@@ -9,8 +9,10 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** One call of {@code decide} on its way to an outcome. */
 final class Pending<R> {
@@ -28,6 +30,11 @@ final class Pending<R> {
     boolean appending;
 
     int conflicts;
+
+    @Nullable
+    Gate gate;
+
+    private @Nullable Outcome<R> businessAnswer;
 
     Pending(Decision<R> decision, long deadlineNanos, CompletableFuture<Outcome<R>> outcome) {
         this.decision = decision;
@@ -53,11 +60,25 @@ final class Pending<R> {
     }
 
     void accept(Committed committed) {
-        outcome.complete(new Outcome.Accepted<>(committed, conflicts));
+        businessAnswer = new Outcome.Accepted<>(committed, conflicts);
+        outcome.complete(businessAnswer);
     }
 
     void decline(R reason, Position head) {
-        outcome.complete(new Outcome.Declined<>(reason, head, conflicts));
+        businessAnswer = new Outcome.Declined<>(reason, head, conflicts);
+        outcome.complete(businessAnswer);
+    }
+
+    boolean wasAccepted() {
+        return businessAnswer instanceof Outcome.Accepted<R> accepted
+                && !accepted.committed().duplicate();
+    }
+
+    boolean foundItsLimitUsedUp() {
+        Decision.Bound<R> large = decision.largeLimit();
+        return large != null
+                && businessAnswer instanceof Outcome.Declined<R> no
+                && Objects.equals(no.reason(), large.reason());
     }
 
     void fail(AppendResult answer) {
