@@ -52,7 +52,7 @@ public final class SpreadScenario implements Scenario {
             rates.put(peer.name(), missing.isPresent() ? Double.NaN : measurePeer(run, peer));
         }
         run.report().figure("peers", rates);
-        if (peers.isEmpty()) return;
+        if (peers.isEmpty() || run.options().rate().isPresent()) return;
         run.report()
                 .target(Target.atLeast(
                         "times the best replicated peer", rate / best(rates, true), LEAD_OVER_REPLICATED))
