@@ -20,6 +20,13 @@ Ten minutes are 120 million events. Keeping them is out of the question, and one
 it is wrong. So the ledger keeps 32 bits for each position, 480 MB in all. A wrong event slips through once in 4 billion.
 Copies are compared with the ledger in parallel slices, and only the rules need one pass in order.
 
+## The driver's own cost
+
+Figures from a busy machine, so only their order of size counts. With G1 the driver paused for 20 to 60 ms even before a
+backlog formed, because every hold keeps objects alive for a second; those pauses would have been reported as the store's.
+With ZGC the longest pause in 80 s at 12,000 appends a second was 0.04 ms. At 30,000 a second, a profile put 10% of the
+driver's processor time in the benchmark's own code, and the rest in the client, gRPC and system calls.
+
 ## Failover
 
 One cluster through all twenty faults would write about 50 GB, and would need proxies throughout. A proxy changes how fast a

@@ -28,6 +28,7 @@ public final class Figures {
                 .figure("seconds", phase.seconds())
                 .figure("cores", phase.cores())
                 .figure("coresPer100k", perRate)
+                .figure("driverBusiestThread", phase.busiestDriverThread())
                 .figure("driverLateP99Ms", phase.lateness().p99Ms());
     }
 

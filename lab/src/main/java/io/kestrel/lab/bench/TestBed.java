@@ -44,7 +44,7 @@ public final class TestBed implements AutoCloseable {
         this.cluster = cluster;
         this.addresses = addresses;
         this.timeline = timeline;
-        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 8);
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
         processes = new ProcessUse(this::pids);
@@ -136,13 +136,9 @@ public final class TestBed implements AutoCloseable {
         List<NodeCopy> copies = nodesToAudit().stream()
                 .map(address -> new NodeCopy(runtime, address))
                 .toList();
-        try {
-            var audit = new LogAudit(ledger, copies, new TicketRules(rules));
-            timeline.rate(Chart.RATE, "events audited", audit::eventsRead);
-            return audit.run(PATIENCE);
-        } finally {
-            copies.forEach(NodeCopy::close);
-        }
+        var audit = new LogAudit(ledger, copies, new TicketRules(rules));
+        timeline.rate(Chart.RATE, "events audited", audit::eventsRead);
+        return audit.run(PATIENCE);
     }
 
     @Override

@@ -18,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** The log as one running node serves it, with no other node to fall back on. */
-public final class NodeCopy implements LogCopy, AutoCloseable {
+public final class NodeCopy implements LogCopy {
     /** A fresh read of nothing, for its head. */
     public static final Read HEAD = Read.of(Selection.count(Query.tagged("bench:nothing")));
 
@@ -27,11 +27,11 @@ public final class NodeCopy implements LogCopy, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final String address;
-    private final NodeHandle node;
+    private final ClientRuntime runtime;
 
     public NodeCopy(ClientRuntime runtime, String address) {
         this.address = address;
-        node = NodeHandle.open(runtime, address);
+        this.runtime = runtime;
     }
 
     @Override
@@ -41,15 +41,24 @@ public final class NodeCopy implements LogCopy, AutoCloseable {
 
     @Override
     public long head() {
-        return answerTo(HEAD, node.read(HEAD, TIMEOUT)).head().value();
+        try (NodeHandle node = NodeHandle.open(runtime, address)) {
+            return answerTo(node, HEAD, node.read(HEAD, TIMEOUT)).head().value();
+        }
     }
 
+    /** On a connection of its own, so that several reads are decoded on several threads. */
     @Override
     public void read(long after, long through, Consumer<StoredEvent> reader) {
+        try (NodeHandle node = NodeHandle.open(runtime, address)) {
+            read(node, after, through, reader);
+        }
+    }
+
+    private static void read(NodeHandle node, long after, long through, Consumer<StoredEvent> reader) {
         Read asked = page(after, through);
         CompletableFuture<ReadResult> coming = node.read(asked, TIMEOUT);
         while (true) {
-            List<StoredEvent> events = answerTo(asked, coming).first().events();
+            List<StoredEvent> events = answerTo(node, asked, coming).first().events();
             boolean more = !events.isEmpty() && events.getLast().position().value() < through;
             if (more) {
                 asked = page(events.getLast().position().value(), through);
@@ -60,18 +69,13 @@ public final class NodeCopy implements LogCopy, AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        node.close();
-    }
-
     private static Read page(long after, long through) {
         Selection page = Selection.events(Query.ALL).after(Position.of(after)).before(Position.of(through + 1));
         return Read.of(page.limit(PAGE_EVENTS)).with(Consistency.atLeast(Position.of(through)));
     }
 
     /** A node that is busy, or still catching up, is asked again. */
-    private ReadResult answerTo(Read read, CompletableFuture<ReadResult> firstTry) {
+    private static ReadResult answerTo(NodeHandle node, Read read, CompletableFuture<ReadResult> firstTry) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         for (CompletableFuture<ReadResult> attempt = firstTry; ; attempt = node.read(read, TIMEOUT)) {
             try {

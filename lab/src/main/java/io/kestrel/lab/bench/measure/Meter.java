@@ -86,8 +86,7 @@ public final class Meter {
 
     /** Null if too many calls are open. This one then counts as unanswered, and must not be made. */
     public @Nullable Call begin(long intendedNanos, boolean inCrowd) {
-        Phase newest = current;
-        var call = new Call(intendedNanos - newest.startNanos < 0 ? previous : newest, intendedNanos, inCrowd);
+        var call = new Call(phaseAt(intendedNanos), intendedNanos, inCrowd);
         long lateNanos = System.nanoTime() - intendedNanos;
         call.phase.lateness.answered(lateNanos);
         recentLateness.add(lateNanos, 1);
@@ -97,9 +96,15 @@ public final class Meter {
         return null;
     }
 
+    /** Counts for the phase in which the events were written, so a subscriber cannot hide by lagging past its end. */
     public void delivered(long lagNanos, int eventCount) {
-        current.subscriberLag.answered(lagNanos, eventCount);
+        phaseAt(System.nanoTime() - lagNanos).subscriberLag.answered(lagNanos, eventCount);
         recentLag.add(lagNanos, eventCount);
+    }
+
+    private Phase phaseAt(long nanos) {
+        Phase newest = current;
+        return nanos - newest.startNanos < 0 ? previous : newest;
     }
 
     /** One purchase or other call, with all its retries. It ends in exactly one of three ways. */

@@ -25,6 +25,8 @@ public final class Phase {
 
     private final ProcessUse processes;
     private final Map<String, Double> cpuSecondsBefore;
+    private final Map<Long, Long> threadNanosBefore = ProcessUse.threadNanos();
+    private double busiestDriverThread;
     private long endNanos;
     private double longestGapMs;
     private Map<String, Double> cores = Map.of();
@@ -104,9 +106,18 @@ public final class Phase {
         return cores;
     }
 
+    /** As a share of one core. Near 1, the run has measured the driver and not the store. */
+    public double busiestDriverThread() {
+        return busiestDriverThread;
+    }
+
     void end(long nowNanos) {
         endNanos = nowNanos;
         longestGapMs = gaps.longestMs(nowNanos);
         cores = processes.coresSince(cpuSecondsBefore, seconds());
+        ProcessUse.threadNanos().forEach((id, nanos) -> {
+            double share = (nanos - threadNanosBefore.getOrDefault(id, 0L)) / 1e9 / seconds();
+            busiestDriverThread = Math.max(busiestDriverThread, share);
+        });
     }
 }

@@ -2,12 +2,16 @@ package io.kestrel.lab.bench.measure;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,14 @@ public final class ProcessUse {
         Map<String, Double> cores = cpuSeconds();
         cores.replaceAll((name, used) -> (used - before.getOrDefault(name, 0.0)) / seconds);
         return cores;
+    }
+
+    /** The processor time of each of this process's threads, by its id. */
+    static Map<Long, Long> threadNanos() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return LongStream.of(threads.getAllThreadIds())
+                .boxed()
+                .collect(Collectors.toMap(id -> id, threads::getThreadCpuTime));
     }
 
     /** NaN where it cannot be known: for a process on another machine, or off Linux. */

@@ -70,6 +70,14 @@ class MeasureTest {
     }
 
     @Test
+    void aDeliveryAfterThePhaseHasEndedStillCountsForIt() {
+        Phase phase = meter.endPhase();
+        meter.delivered(3_600_000 * MILLI, 5);
+
+        assertThat(phase.subscriberLag().count()).isEqualTo(5);
+    }
+
+    @Test
     void refusalsAreAnswersButNotCommits() {
         begin(System.nanoTime(), true).declined(3);
         Phase phase = meter.endPhase();
