@@ -60,6 +60,16 @@ final class Canvass {
         }
     }
 
+    /** Keeps open the connections that this node would need as leader or to a new one, so that a failover makes none. */
+    void keepConnected(Collection<String> peers) {
+        for (String peer : peers) {
+            String address = addresses.of(peer);
+            if (address == null || peer.equals(network.self().id())) continue;
+            network.call(address, Lane.ENTRIES, Services.NOTHING, new byte[0], timeout);
+            network.call(address, Lane.CALLS, Services.NOTHING, new byte[0], timeout);
+        }
+    }
+
     CompletableFuture<Report> askAt(String address) {
         return network.call(address, Lane.CONTROL, Services.REPORT, own.get().toBytes(), timeout)
                 .thenApply(Report::parse);

@@ -126,14 +126,17 @@ final class Leadership {
                 .orElse(null);
     }
 
-    /** Blocks until another node is known to lead, and says whether one does. */
+    /**
+     * Blocks until this node has applied an entry of another leader, and says whether it has. By then it knows the fate of
+     * each of its own proposals, so a node that is stopping can still answer for them.
+     */
     boolean handOverTo(String successor) {
         // Nothing commits during a handover, so it must not begin towards a node that has just died.
         if (pulse(successor, 0).handle((echo, _) -> echo == null).join()) return false;
         raft.handOverTo(successor);
         return context.await(context.options().electionTimeout().multipliedBy(4), () -> {
             String leader = context.watch().leader();
-            return leader != null && !leader.equals(context.id());
+            return leader != null && !leader.equals(context.id()) && raft.appliedTerm() > term();
         });
     }
 

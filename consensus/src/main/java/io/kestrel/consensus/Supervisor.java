@@ -251,7 +251,8 @@ final class Supervisor implements Surroundings {
             ledUntilNanos = System.nanoTime();
             elector.reset();
             removed = false;
-            canvassEvery(SECOND / 2, running.voters().all());
+            if (canvassEvery(SECOND / 2, running.voters().all()))
+                canvass.keepConnected(running.voters().all());
         }
         running.reviewHeldReplies();
         keepFiles(running);
@@ -278,11 +279,12 @@ final class Supervisor implements Surroundings {
         }
     }
 
-    private void canvassEvery(long intervalNanos, Collection<String> peers) {
+    private boolean canvassEvery(long intervalNanos, Collection<String> peers) {
         long now = context.clock().nanos();
-        if (now < nextCanvassNanos) return;
+        if (now < nextCanvassNanos) return false;
         nextCanvassNanos = now + intervalNanos;
         canvass.ask(peers);
+        return true;
     }
 
     private void keepFiles(Raft running) {

@@ -23,7 +23,14 @@ class DamageTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"identity", "vote", "checkpoint-a checkpoint-b", "identity vote checkpoint-a checkpoint-b"})
+    @ValueSource(
+            strings = {
+                "identity",
+                "vote",
+                "vote vote-copy",
+                "checkpoint-a checkpoint-b",
+                "identity vote vote-copy checkpoint-a checkpoint-b"
+            })
     void aDamagedFileIsSetAsideAndTheNodeReturns(String files) {
         try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode node = cluster.others(cluster.leader()).getFirst();
@@ -42,7 +49,9 @@ class DamageTest {
             assertThat(node.consensus().details())
                     .containsEntry(
                             "standing",
-                            files.contains("identity") || files.contains("vote") ? "lost_data" : "unconfirmed");
+                            files.contains("identity") || files.contains("vote vote-copy")
+                                    ? "lost_data"
+                                    : "unconfirmed");
             cluster.wires.mend();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "b");
@@ -60,6 +69,7 @@ class DamageTest {
 
             TestCluster.flipByte(only.directory.resolve("identity"), 20);
             TestCluster.flipByte(only.directory.resolve("vote"), 20);
+            TestCluster.flipByte(only.directory.resolve("vote-copy"), 20);
             only.start();
             cluster.awaitAllConfirmed();
             assertThat(only.consensus().history()).isEqualTo(history);

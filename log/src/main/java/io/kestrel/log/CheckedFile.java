@@ -75,6 +75,27 @@ public final class CheckedFile {
         }
     }
 
+    /**
+     * Much quicker than {@link #write} on a busy disk, because it changes no name or size. But a power loss meanwhile can
+     * leave the file damaged, so it suits only content of which there is a second copy.
+     */
+    public synchronized void overwrite(byte[] content) {
+        byte[] bytes = encode(content);
+        try {
+            if (!Files.exists(file) || Files.size(file) != bytes.length) {
+                write(content);
+                return;
+            }
+            try (var channel = Disk.openForWriting(file)) {
+                Disk.write(channel, 0, bytes);
+                known = content;
+                Disk.syncOnce(() -> channel.force(false));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + file, e);
+        }
+    }
+
     /** Moves the file into the folder {@code damaged} beside it, and returns where it now is. */
     public synchronized Path setAside() {
         known = null;

@@ -6,6 +6,7 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -22,7 +23,9 @@ public final class DataFolder {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final StoredFile<Boolean> identityFile;
-    private final StoredFile<Vote> voteFile;
+    /** Each is overwritten in turn before a vote leaves, so either one alone holds every vote that was cast. */
+    private final List<StoredFile<Vote>> voteFiles;
+
     /** Two, written in turn, so that losing one does not mean applying the whole log again. */
     private final List<StoredFile<Checkpoint>> checkpointFiles;
 
@@ -33,7 +36,9 @@ public final class DataFolder {
 
     private DataFolder(Path directory) {
         identityFile = StoredFile.read(directory.resolve("identity"), _ -> true);
-        voteFile = StoredFile.read(directory.resolve("vote"), Vote::readFrom);
+        voteFiles = List.of(
+                StoredFile.read(directory.resolve("vote"), Vote::readFrom),
+                StoredFile.read(directory.resolve("vote-copy"), Vote::readFrom));
         checkpointFiles = List.of(
                 StoredFile.read(directory.resolve("checkpoint-a"), Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), Checkpoint::readFrom));
@@ -77,7 +82,8 @@ public final class DataFolder {
             }
         }
         Identity known = identity;
-        boolean voteLost = voteFile.damaged() || (voteFile.content() == null && log.lastIndex() > 0);
+        boolean voteLost = voteFiles.stream().allMatch(stored -> stored.content() == null)
+                && (voteFiles.stream().anyMatch(StoredFile::damaged) || log.lastIndex() > 0);
         boolean identityLost = identityFile.owner() == null;
         if (known != null && (entriesLost || voteLost || identityLost)) {
             boolean lost = known.lostData() || entriesLost || !isOnlyVoter(known);
@@ -87,7 +93,10 @@ public final class DataFolder {
             saveIdentity(known.withLostData(lost));
         }
         unusable.forEach(this::setAside);
-        if (history() != null && voteFile.content() == null) saveVote(Vote.NONE);
+        for (StoredFile<Vote> stored : voteFiles) {
+            if (history() != null && stored.content() == null)
+                stored.file().write(bootVote().writeTo(owner()).toBytes());
+        }
     }
 
     /** A node that has always voted alone has promised nothing to anyone but in its log. */
@@ -113,7 +122,8 @@ public final class DataFolder {
     }
 
     private Stream<StoredFile<?>> files() {
-        return Stream.of(identityFile, checkpointFiles.get(0), checkpointFiles.get(1), voteFile);
+        return Stream.of(
+                identityFile, checkpointFiles.get(0), checkpointFiles.get(1), voteFiles.get(0), voteFiles.get(1));
     }
 
     /** Null in a folder that has never been asked to found or join a cluster. */
@@ -127,7 +137,10 @@ public final class DataFolder {
     }
 
     public Vote bootVote() {
-        return Objects.requireNonNullElse(voteFile.content(), Vote.NONE);
+        return voteFiles.stream()
+                .flatMap(stored -> Stream.ofNullable(stored.content()))
+                .max(Comparator.comparingLong(Vote::term))
+                .orElse(Vote.NONE);
     }
 
     public Checkpoint bootCheckpoint() {
@@ -156,7 +169,8 @@ public final class DataFolder {
 
     /** For one thread at a time. It takes no lock here, so that an election never waits for a checkpoint. */
     public void saveVote(Vote vote) {
-        voteFile.file().write(vote.writeTo(owner()).toBytes());
+        byte[] content = vote.writeTo(owner()).toBytes();
+        voteFiles.forEach(stored -> stored.file().overwrite(content));
     }
 
     public synchronized void saveCheckpoint(Checkpoint checkpoint) {

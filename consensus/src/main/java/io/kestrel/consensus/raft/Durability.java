@@ -25,6 +25,10 @@ final class Durability {
         return durable;
     }
 
+    synchronized LogPoint applied() {
+        return applied;
+    }
+
     synchronized void onApplied(long index, long term) {
         applied = new LogPoint(index, term);
         advance();

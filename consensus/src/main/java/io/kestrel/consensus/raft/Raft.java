@@ -100,6 +100,7 @@ public final class Raft {
                 .toOptions(sender, applier, firstVoters.current(), electionTimeout);
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
         new RaftReceiver(this, node, surroundings).serveOn(network);
+        pool.execute(() -> Rehearsal.run(node));
     }
 
     public long term() {
@@ -150,6 +151,10 @@ public final class Raft {
 
     public long appliedIndex() {
         return applier.appliedIndex();
+    }
+
+    public long appliedTerm() {
+        return durability.applied().term();
     }
 
     public long durableIndex() {

@@ -1,0 +1,50 @@
+package io.kestrel.consensus.raft;
+
+import static io.kestrel.model.Invariants.check;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.entity.Ballot;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import io.kestrel.consensus.rejoin.Campaign;
+import java.util.stream.Stream;
+
+/** A follower has never run a leader's code, and loading it in the middle of a failover would cost more than the election. */
+final class Rehearsal {
+    private Rehearsal() {}
+
+    static void run(OpenNode node) {
+        Stream.of(NodeImpl.class, Replicator.class, Ballot.class, Campaign.class)
+                .flatMap(host -> Stream.of(host.getNestMembers()))
+                .forEach(Rehearsal::initialize);
+        // JRaft looks for an error in every reply by reflection, which builds protobuf's descriptors.
+        Stream.of(
+                        AppendEntriesResponse.getDefaultInstance(),
+                        RequestVoteResponse.getDefaultInstance(),
+                        TimeoutNowResponse.getDefaultInstance())
+                .forEach(reply -> check(reply.getAllFields().isEmpty(), "a blank reply has fields"));
+        String self = node.getServerId().toString();
+        RequestVoteRequest preVote = RequestVoteRequest.newBuilder()
+                .setPreVote(true)
+                .setGroupId(node.getGroupId())
+                .setServerId(self)
+                .setPeerId(self)
+                .setTerm(0)
+                .setLastLogIndex(0)
+                .setLastLogTerm(0)
+                .build();
+        // Our transport answers a pre-vote itself, so nothing leaves the node.
+        node.getRpcService().invokeWithDone(node.getServerId().getEndpoint(), preVote, null, -1);
+    }
+
+    private static void initialize(Class<?> type) {
+        try {
+            Class.forName(type.getName(), true, type.getClassLoader());
+        } catch (ClassNotFoundException e) {
+            throw new LinkageError(type + " has vanished", e);
+        }
+    }
+}
