@@ -1,0 +1,48 @@
+# Healing
+
+Raft mends a replica that is behind. It cannot mend one whose old bytes have rotted, and it cannot even see one whose
+entries have the right index and term but other contents. `docs/healing.md` says what happens; this says why. The
+options were weighed by argument, not by measurement.
+
+## Repair in place, entry by entry
+
+| Way | Cost of one flipped bit | Damage in different places on every node |
+|---|---|---|
+| Cut the log there and let Raft refill it | up to 9 TB, and the node has "lost data" | fatal |
+| Copy the segment from a peer | 128 MiB; the tail needs another way | fatal if the same segment is hit |
+| **Fetch the damaged entries and overwrite them** | one entry | heals |
+
+A node with a hole still knows its last index and term, so it votes correctly and need not count as having lost data.
+
+**Which peer can be believed?** The first idea was "one that has committed the entry". But after a cold start nobody
+knows what is committed, and Raft may need the repair in order to start. So the request carries an *anchor*: the index,
+term and chain hash of the first readable header at or after the hole's end. A peer whose log has that anchor has the very
+entries that were lost. No leader, quorum or readiness is needed, and another history cannot get in.
+
+A hole can lie in entries that never committed and that nobody else has. If a majority of the voters says it lacks the
+anchor, the node gives that suffix up. That is safe even if the guess is wrong, since it then counts as having lost data.
+
+## Comparing chains
+
+One hash at one index covers the whole history, so a comparison is a 49-byte answer from each voter, once a second. A node
+is not ready until a comparison made after its confirmation has come out well.
+
+A strict majority alone would keep a node unready that can reach only the leader of five. So a replica that a majority has
+backed since it started may speak for that majority (`Verdict`). Comparing starts before confirmation, so that a different
+log is usually withdrawn before it can win an election and be copied to a follower that lags.
+
+Raft cannot take back what it has applied. Halting would have been simplest, but needs a supervisor, and the contract says
+"automatic". So the node closes its replica, sets the suffix aside, and starts another in the same process.
+
+## Scrubbing
+
+A scan checks CRCs, SHA-256 and the chain at about 1 GB/s from the page cache (134 ms a segment; rough). It is held to
+16 MiB/s, which covers 9 TB in six days. Each pass starts at a random segment, so no state is needed for a node that restarts
+more often than that. It reads through the page cache: a page that is cached is checked there, not on the disk.
+
+## Left undone
+
+- An unreadable sector (`EIO`) is reported, and the node should be replaced. Treating it as a hole was considered, but a disk
+  that fails every read for a moment would then make a starting node give up its whole log.
+- A cold segment replaced by another with good checksums is served until the scrubber reaches it. The last segment, and any
+  forgery that runs to the end of the log, are caught before the node is ready.
