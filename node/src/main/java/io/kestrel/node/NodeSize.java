@@ -43,7 +43,7 @@ public record NodeSize(
                 Math.clamp(heapBytes >> 13, 4096, 200_000));
         return new NodeSize(
                 // The offsets of the newest few segments are on the heap.
-LogOptions.defaults().withSegmentBytes(Math.clamp(heapBytes / 16, 4 * MIB, 128 * MIB)),
+                LogOptions.defaults().withSegmentBytes(Math.clamp(heapBytes / 16, 4 * MIB, 128 * MIB)),
                 index,
                 commit,
                 Math.min(heapBytes / 32, 32L * MIB),

@@ -195,20 +195,21 @@ class HealingTest {
     }
 
     @Test
-void damageInAnEntryThatNeverCommittedDoesNotKeepANodeOut() throws IOException {
-LocalNode hurt = cluster.leader();
-cluster.killAll();
-var vandal = new Vandal(hurt);
-vandal.appendUncommitted("never committed");
-vandal.spoil("never committed");
+    void damageInAnEntryThatNeverCommittedDoesNotKeepANodeOut() throws IOException {
+        LocalNode hurt = cluster.leader();
+        cluster.killAll();
+        var vandal = new Vandal(hurt);
+        vandal.appendUncommitted("never committed");
+        vandal.spoil("never committed");
 
-cluster.startAll();
-awaitEverySaleOn(cluster.nodes());
-assertThat(count(hurt.awaitReady(), "suffixesSetAside")).isOne();
-assertAllSound();
-}
+        cluster.startAll();
+        awaitEverySaleOn(cluster.nodes());
+        assertThat(count(hurt.awaitReady(), "suffixesSetAside")).isOne();
+        assertAllSound();
+    }
 
-@Test void damageThatNobodyCanRepairIsReportedAndNeverServed() throws IOException {
+    @Test
+    void damageThatNobodyCanRepairIsReportedAndNeverServed() throws IOException {
         cluster.stopAll();
         for (LocalNode node : cluster.nodes()) new Vandal(node).spoil(data(7));
         cluster.startAll();

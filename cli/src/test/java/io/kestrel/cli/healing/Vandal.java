@@ -73,16 +73,16 @@ record Vandal(LocalNode node) {
     }
 
     /** Leaves on the stopped node what a leader does that dies before it has sent its last batch to anyone. */
-void appendUncommitted(String text) {
-try (var log = SegmentLog.open(node.dataDir().resolve("log"), LogOptions.tiny())) {
-long term = log.termAt(log.lastIndex());
-var append = EncodedAppend.of(text, List.of(Event.of("Sold").withData(text)));
-Batch batch = Batch.seal(log.head(), term, 0, List.of(append));
-log.append(List.of(new LogEntry(log.lastIndex() + 1, term, LogEntry.Kind.BATCH, batch.bytes())));
-}
-}
+    void appendUncommitted(String text) {
+        try (var log = SegmentLog.open(node.dataDir().resolve("log"), LogOptions.tiny())) {
+            long term = log.termAt(log.lastIndex());
+            var append = EncodedAppend.of(text, List.of(Event.of("Sold").withData(text)));
+            Batch batch = Batch.seal(log.head(), term, 0, List.of(append));
+            log.append(List.of(new LogEntry(log.lastIndex() + 1, term, LogEntry.Kind.BATCH, batch.bytes())));
+        }
+    }
 
-private static LogEntry forged(LogEntry entry, ChainHead chain) {
+    private static LogEntry forged(LogEntry entry, ChainHead chain) {
         if (entry.kind() != LogEntry.Kind.BATCH) return entry;
         Batch real = Batch.parse(entry.payload());
         Event event = real.event(real.firstPosition()).event();
