@@ -4,3 +4,9 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 
 - A client that knew only the first voter was stranded when that voter died just after two others had joined, because it asked for the members only every 10 s. Nodes now say on the stream when the members change. `MembershipTest.oneVoterGrowsToThreeAndThenOutlivesTheFirst`
 - A disk from an earlier cluster of the same name was rejected, but only after its log and index had been opened and written to. The other voters are now asked first. `StartupRefusalTest.theDiskOfAnEarlierClusterOfTheSameNameIsRejectedUntouched`
+- One flipped bit in a segment's offsets file made a read return an event that never committed: the offset landed on a valid event, with the same position, in a batch that had not chained. Offsets are now stored scrambled. `LogRepairTest.noFlippedBitOfASidecarLeadsToTheEventOfABatchThatDidNotChain`
+- Recovery rewrote the log's last write in place, in case its sync had failed; a second power loss could then tear acknowledged entries. It now goes through a redo note. `LogSimulationTest`
+- A repair killed before its sync left a segment that looked whole from the page cache, and was damaged again after a power loss. Repairs use the same redo note. `LogSimulationTest`
+- A damaged header just before a torn write made the log impossible to open, because it would have ended on an entry of unknown term. It is cut further back, and reports the loss. `LogSimulationTest`
+- A segment that was being set aside when the process died could come back after a later power loss, because the move was never synced. Opening the log syncs it. `LogSimulationTest`
+- A record header with a good checksum and an absurd length made a read allocate 2 GB. Lengths are checked against the file. `DecoderFuzzTest`
