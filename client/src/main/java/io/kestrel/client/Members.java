@@ -104,6 +104,10 @@ final class Members {
             if (node.equals(leader)) leader = null;
             String address = replies.getLeader().getGrpcAddress();
             if (!address.isEmpty() && (leader == null || !leader.address.equals(address))) ping(at(address));
+        } else if (leader != null && !node.equals(leader) && !replies.getPong().getIsLeader()) {
+            // It has lost the leader that we still have. It would answer reads that may lag, and lag for ever.
+            node.shun(INCOMPLETE_REFRESH_TICKS);
+            if (node.equals(reader)) reconsiderReader();
         }
         if (!replies.hasPong()) return false;
         Wire.Pong pong = replies.getPong();

@@ -102,7 +102,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                 listen();
                 if (!message.getHistory().isEmpty()) pin = message.getHistory();
                 var replies = Wire.Replies.newBuilder().setHistory(cluster.history.toString());
-                if (leaderKnown != number)
+                if (leaderKnown != number && !cutOff)
                     replies.getLeaderBuilder().setGrpcAddress(cluster.nodes.get(leaderKnown).address);
                 if (message.getRequestsCount() == 0) {
                     pings.incrementAndGet();

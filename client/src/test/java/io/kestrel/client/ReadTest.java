@@ -70,6 +70,17 @@ class ReadTest {
     }
 
     @Test
+    void readsThatMayLagLeaveANodeThatHasLostTheLeader() {
+        KestrelClient client = cluster.connectAndSettle();
+        cluster.nodes.get(1).cutOff();
+        cluster.nodes.get(2).cutOff();
+        add(3);
+
+        FakeCluster.await(
+                () -> client.read(Read.of().with(Consistency.ANY)).head().value() == 3);
+    }
+
+    @Test
     void aLongReadIsPagedAsOfOneHeadWhileTheLogGrows() {
         add(50);
         cluster.pageEvents = 7;

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each scenario at a tiny scale, on real processes. What it measures is not judged here, only that it does. */
 class BenchCommandTest {
@@ -54,6 +56,16 @@ class BenchCommandTest {
         assertThat(result.get("longestGapMs").get("pause").asDouble())
                 .as("no election can begin sooner than this")
                 .isGreaterThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"storm", "storm-plain", "storm-plain --naive"})
+    void aStormSellsExactlyTheCodesUses(String scenario) throws IOException {
+        JsonNode result = bench(scenario + " --scale 0.002 --nodes 1 --warm-up 1");
+
+        assertThat(result.get("sold").asInt()).isEqualTo(20);
+        assertThat(List.of("allAnsweredSeconds", "attemptsPerSale"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
     }
 
     private JsonNode bench(String words) throws IOException {

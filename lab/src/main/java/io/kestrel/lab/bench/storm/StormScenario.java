@@ -76,7 +76,8 @@ public final class StormScenario implements Scenario {
             var crowd = new Crowd(bed.idPrefix() + "storm", plan.crowd(), manner, plan.promoUses(), bed.ledger(), data);
             long termBefore = bed.status().term();
 
-            Phase before = sale.measure(Collections.min(List.of(CALM, patience)));
+            Phase before =
+                    sale.measure(Collections.min(List.of(CALM, plan.warmUp().plusMillis(500))));
             bed.timeline().mark("storm");
             Phase during = sale.measure(() -> crowd.rush(servers, patience));
             sale.stop();
