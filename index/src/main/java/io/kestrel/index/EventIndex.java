@@ -30,7 +30,7 @@ public final class EventIndex implements AutoCloseable {
 
     private EventIndex(Database database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         this.database = database;
-        this.files = new IndexFiles(database, options);
+        this.files = new IndexFiles(database, options, origin.position());
         this.originPosition = origin.position();
         Checkpoint checkpoint = Objects.requireNonNullElse(files.checkpoint(), new Checkpoint(origin, 0));
         this.typeCodes = files.typeCodes(checkpoint.typeCodesAssigned());

@@ -25,6 +25,9 @@ final class Flusher {
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
     private static final int KEY_TIME_SAMPLE = 255;
 
+    private static final int TERMS_PER_LOAD = 4096;
+    private static final Duration LOADING_WAIT = Duration.ofMillis(20);
+
     private final Database database;
     private final IndexFiles files;
     private final Memory memory;
@@ -65,9 +68,21 @@ final class Flusher {
     private void run() {
         var random = new SplittableRandom();
         while (!stopping && database.damage() == null) {
-            if (memory.nextToFlush(IDLE_WAIT) == null) continue;
+            if (memory.nextToFlush(files.seenTerms.isLoading() ? LOADING_WAIT : IDLE_WAIT) == null) {
+                loadSeenTerms(TERMS_PER_LOAD);
+                continue;
+            }
             giveWayToCompaction();
             if (!stopping && !flushOne(random)) pause(failing ? RETRY_WAIT : SHORT_WAIT);
+        }
+    }
+
+    void loadSeenTerms(int count) {
+        try {
+            if (files.seenTerms.isLoading()) files.seenTerms.load(files, count);
+        } catch (UncheckedIOException | DamagedIndexException e) {
+            // A shortage is tried again, and damage has been remembered.
+            LOG.debug("Cannot read the index's tags", e);
         }
     }
 
@@ -86,6 +101,7 @@ final class Flusher {
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
+            files.seenTerms.addAll(frozen.part().terms);
             memory.flushed(horizonAfter(frozen.part()));
             ingestInDoubt = false;
             if (failing) LOG.info("The index in {} is being saved again.", database.folder);

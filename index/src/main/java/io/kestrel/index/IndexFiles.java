@@ -1,7 +1,9 @@
 package io.kestrel.index;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -24,13 +26,20 @@ final class IndexFiles {
     /** Lets the questions of one read, and a crowd on one tag, share a look-up. Entries are immutable, so races are harmless. */
     private final @Nullable Tail[] recentTails;
 
-    IndexFiles(Database database, IndexOptions options) {
+    final SeenTerms seenTerms;
+
+    IndexFiles(Database database, IndexOptions options, long originPosition) {
         this.database = database;
         this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 15, 16, 8192))];
+        Checkpoint checkpoint = checkpoint();
+        this.seenTerms = new SeenTerms(
+                options.seenTermsBytes(),
+                checkpoint == null ? 0 : checkpoint.head().position() - originPosition);
     }
 
     /** A tail that reaches at least to where the layers' memory starts. */
     Tail tail(Name term, Layers layers) {
+        if (!seenTerms.mayHold(term)) return new Tail(term, PostingBlock.EMPTY, layers.flushedThrough());
         // Each term has two slots. The second is for long histories, which a stream of one-off terms must not push out.
         int slot = (int) term.hash & (recentTails.length - 2);
         for (int at = slot; at <= slot + 1; at++) {
@@ -97,6 +106,22 @@ final class IndexFiles {
 
     static byte[] encode(KeyRange range, Varints.Writer out) {
         return out.add(range.first()).add(range.last() - range.first()).take();
+    }
+
+    /** The names of the next few tags and types. */
+    List<byte[]> termsFrom(byte[] first, int limit) {
+        return database.call(rocks -> {
+            try (RocksIterator terms = rocks.newIterator(database.settings.scans)) {
+                List<byte[]> names = new ArrayList<>();
+                for (terms.seek(first); names.size() < limit && terms.isValid(); terms.next()) {
+                    byte[] name = terms.key();
+                    if (name[0] > Name.TYPE) break;
+                    names.add(name);
+                }
+                terms.status();
+                return names;
+            }
+        });
     }
 
     /** Looks at what the files hold now of the keys made at or after a time. */

@@ -138,7 +138,9 @@ final class Memory {
     }
 
     private void dropFlushedParts() {
-        while (!horizons.isEmpty() && (layers.parts().size() > MAX_PARTS || heapBytes() > options.memoryBytes())) {
+        while (!horizons.isEmpty()
+                && (layers.parts().size() > MAX_PARTS
+                        || heapBytes() > options.memoryBytes() - options.seenTermsBytes())) {
             layers = layers.withoutOldestPart(horizons.remove());
         }
     }

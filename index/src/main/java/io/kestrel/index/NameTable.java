@@ -99,6 +99,11 @@ final class NameTable {
         return larger;
     }
 
+    long hash(int number) {
+        int[] limits = bounds;
+        return Hashing.of(bytes, limits[number], limits[number + 1] - limits[number]);
+    }
+
     byte[] name(int number) {
         int[] limits = bounds;
         return Arrays.copyOfRange(bytes, limits[number], limits[number + 1]);

@@ -36,6 +36,7 @@ final class RocksSettings implements AutoCloseable {
     final EnvOptions newFiles;
     final IngestExternalFileOptions ingestion;
     final ReadOptions reads;
+    final ReadOptions scans;
     /** For opening a file apart from the database and its cache. */
     final Options scrubbing;
 
@@ -72,6 +73,7 @@ final class RocksSettings implements AutoCloseable {
         newFiles = own(new EnvOptions()).setBytesPerSync(WRITE_BACK_BYTES);
         ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
         reads = own(new ReadOptions());
+        scans = own(new ReadOptions()).setFillCache(false);
         scrubbing = own(new Options()).setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
     }
 

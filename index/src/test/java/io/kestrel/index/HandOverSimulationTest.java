@@ -101,6 +101,7 @@ class HandOverSimulationTest {
             else if (choice < 96) failToFlush();
             else if (choice < 98) crash();
             else views.add(index.view());
+            if (random.nextInt(3) == 0) index.flusher().loadSeenTerms(1 << random.nextInt(11));
 
             traffic.interrogate(index.view(), history);
             if (!views.isEmpty()) traffic.interrogate(views.get(random.nextInt(views.size())), history);
@@ -130,7 +131,7 @@ class HandOverSimulationTest {
                 if (random.nextBoolean()) {
                     index.database().ingest(files);
                     ingestedThrough = Objects.requireNonNull(
-                                    new IndexFiles(index.database(), IndexOptions.TINY).checkpoint())
+                                    new IndexFiles(index.database(), IndexOptions.TINY, 0).checkpoint())
                             .head()
                             .position();
                 }

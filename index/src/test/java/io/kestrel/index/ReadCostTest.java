@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -110,7 +111,7 @@ class ReadCostTest {
 
     @Test
     void aTagThatTricklesInOverManyFlushesKeepsAShortTail() {
-        var files = new IndexFiles(index.database(), IndexOptions.TINY);
+        var files = new IndexFiles(index.database(), IndexOptions.TINY, 0);
 
         double meanTail = IntStream.range(0, 500)
                 .map(fan -> files.readTail(Name.tag("fan:" + fan).bytes).size())
@@ -119,6 +120,23 @@ class ReadCostTest {
 
         // Each fan has 120 postings, and a block holds 8.
         assertThat(meanTail).isLessThan(20);
+    }
+
+    @Test
+    void aTagThatWasNeverUsedReadsNoFileOnceTheTagsAreLoaded() {
+        var seats = new AtomicInteger();
+        Waiting.until("twenty unused seats in a row read no file", () -> {
+            long before = index.fileReads();
+            for (int n = 0; n < 20; n++)
+                assertThat(view.count(Query.tagged("seat:" + seats.incrementAndGet()), 0, ALL))
+                        .isZero();
+            return index.fileReads() == before;
+        });
+
+        assertThat(IntStream.range(0, 500)
+                        .mapToLong(fan -> view.count(Query.tagged("fan:" + fan), 0, ALL))
+                        .sum())
+                .isEqualTo(EVENTS - 4);
     }
 
     @Test
