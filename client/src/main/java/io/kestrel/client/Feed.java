@@ -4,24 +4,31 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.protocol.Wire;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stream from a node that is taken one message at a time. It asks for only a few ahead, so a slow taker slows only its
+ * A stream from a node that is taken a piece at a time. It reads only a megabyte ahead, so a slow taker slows only its
  * own stream. If the node fails or goes silent, it carries on from the last message on another.
  *
  * @param <W> a message on the wire
  * @param <T> a message in the model
  */
 final class Feed<W, T> {
-    private static final int AHEAD = 2;
+    private static final int AHEAD_BYTES = 1 << 20;
+    private static final int OVERHEAD_BYTES = 256;
+
     private static final int SHUN_TICKS = Loop.ticksIn(2_000);
     private static final int LONGEST_PAUSE_TICKS = Loop.ticksIn(500);
 
@@ -31,6 +38,11 @@ final class Feed<W, T> {
 
         /** Empty if the message does not name it. */
         String history(W message);
+
+        List<Wire.StoredEvent> events(W message);
+
+        /** Consecutive messages as one. */
+        T join(List<T> messages);
 
         /** Also moves the point from which the next {@code open} starts. */
         T decode(W message);
@@ -46,7 +58,9 @@ final class Feed<W, T> {
     private final Source<W, T> source;
     private final int patienceTicks;
     private final @Nullable Duration giveUpAfter;
-    private final Queue<T> arrived = new ArrayDeque<>();
+    private final List<T> arrived = new ArrayList<>();
+    private final AtomicLong bytesAhead = new AtomicLong();
+    private long arrivedBytes;
     private final Queue<CompletableFuture<Optional<T>>> takers = new ArrayDeque<>();
     private @Nullable Leg leg;
     private @Nullable RuntimeException failure;
@@ -91,7 +105,7 @@ final class Feed<W, T> {
         if (finished) return;
         if (leg == null) {
             if (route.loop.ticks() >= resumeAtTick) connect();
-        } else if (arrived.size() < AHEAD && ++leg.quietTicks > (long) patienceTicks << Math.min(failuresInARow, 3)) {
+        } else if (!leg.paused.get() && ++leg.quietTicks > (long) patienceTicks << Math.min(failuresInARow, 3)) {
             lose(leg.node, Failures.unavailable(leg.node.address + " has gone silent or fallen behind"));
         }
     }
@@ -114,16 +128,18 @@ final class Feed<W, T> {
         Leg next = new Leg(node);
         leg = next;
         next.call = source.open(node, next);
-        next.request(AHEAD - arrived.size());
+        next.requestIfRoom();
     }
 
-    private void receive(Leg from, W message) {
+    private void receive(Leg from, W message, long bytes) {
         String history = source.history(message);
         if (!history.isEmpty() && !route.acceptHistory(history)) {
             lose(from.node, Failures.unavailable(from.node.address + " answers from another history"));
             return;
         }
         from.node.answered();
+        bytesAhead.addAndGet(bytes);
+        arrivedBytes += bytes;
         arrived.add(source.decode(message));
         if (source.keepsUp()) {
             from.quietTicks = 0;
@@ -135,11 +151,20 @@ final class Feed<W, T> {
     private void hand() {
         while (!takers.isEmpty() && (finished || !arrived.isEmpty())) {
             CompletableFuture<Optional<T>> taker = takers.remove();
-            T next = arrived.poll();
-            if (next != null && leg != null) leg.request(1);
+            T next = arrived.isEmpty() ? null : takeArrived();
             if (next == null && failure != null) taker.completeExceptionally(failure);
             else taker.complete(Optional.ofNullable(next));
         }
+        if (leg != null && leg.paused.getAndSet(false)) leg.requestIfRoom();
+    }
+
+    /** All at once, because a taker gets one turn of a busy loop while a node sends hundreds of messages a second. */
+    private T takeArrived() {
+        T all = arrived.size() == 1 ? arrived.get(0) : source.join(arrived);
+        arrived.clear();
+        bytesAhead.addAndGet(-arrivedBytes);
+        arrivedBytes = 0;
+        return all;
     }
 
     private void lose(Node node, RuntimeException why) {
@@ -168,6 +193,13 @@ final class Feed<W, T> {
         hand();
     }
 
+    private long weigh(W message) {
+        long bytes = OVERHEAD_BYTES;
+        for (Wire.StoredEvent stored : source.events(message))
+            bytes += OVERHEAD_BYTES + stored.getEvent().getData().size();
+        return bytes;
+    }
+
     private void dropLeg() {
         if (leg != null && leg.call != null) leg.call.cancel("no longer wanted", null);
         leg = null;
@@ -176,6 +208,7 @@ final class Feed<W, T> {
     /** The part of the stream that one node serves. Whatever it says once it has been dropped is ignored. */
     private final class Leg extends ClientCall.Listener<W> {
         final Node node;
+        final AtomicBoolean paused = new AtomicBoolean();
 
         @Nullable
         ClientCall<?, W> call;
@@ -186,15 +219,20 @@ final class Feed<W, T> {
             this.node = node;
         }
 
-        void request(int messages) {
-            if (call != null && messages > 0) call.request(messages);
+        void requestIfRoom() {
+            if (call != null && bytesAhead.get() < AHEAD_BYTES) call.request(1);
+            else paused.set(true);
         }
 
         @Override
         public void onMessage(W message) {
+            long bytes = weigh(message);
+            bytesAhead.addAndGet(bytes);
             route.loop.later(() -> {
-                if (equals(leg)) receive(this, message);
+                bytesAhead.addAndGet(-bytes);
+                if (equals(leg)) receive(this, message, bytes);
             });
+            requestIfRoom();
         }
 
         @Override

@@ -13,7 +13,9 @@ import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
@@ -112,6 +114,18 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
             rest = WholeReads.rest(rest, matches.events(), fixed);
             consistency = Consistency.atLeast(fixed);
             return matches;
+        }
+
+        @Override
+        public List<Wire.StoredEvent> events(Wire.Page message) {
+            return message.getMatches().getEventsList();
+        }
+
+        @Override
+        public Matches join(List<Matches> pages) {
+            List<StoredEvent> events = new ArrayList<>();
+            for (Matches page : pages) events.addAll(page.events());
+            return Matches.of(events, pages.get(pages.size() - 1).truncated());
         }
 
         @Override

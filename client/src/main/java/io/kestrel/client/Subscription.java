@@ -6,10 +6,13 @@ import io.kestrel.model.Delivery;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +112,18 @@ public final class Subscription implements AutoCloseable {
             else route.findHead();
             route.see(delivery.through().value());
             return delivery;
+        }
+
+        @Override
+        public List<Wire.StoredEvent> events(Wire.Delivery message) {
+            return message.getEventsList();
+        }
+
+        @Override
+        public Delivery join(List<Delivery> deliveries) {
+            List<StoredEvent> events = new ArrayList<>();
+            for (Delivery delivery : deliveries) events.addAll(delivery.events());
+            return new Delivery(events, deliveries.get(deliveries.size() - 1).through());
         }
 
         @Override
