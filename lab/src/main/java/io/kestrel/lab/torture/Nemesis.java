@@ -25,7 +25,9 @@ import java.util.stream.Collectors;
  * before the cluster has healed.
  */
 final class Nemesis {
-    private final Rig rig;
+    private static final int MOST_MISSES_MADE_UP = 10;
+
+ private final Rig rig;
     private final Workload workload;
     private final HistoryWriter history;
     private final Dice dice;
@@ -39,6 +41,8 @@ final class Nemesis {
     private final Deque<Fault> deck = new ArrayDeque<>();
     private final Set<Machine> harmedDisks = new LinkedHashSet<>();
     private boolean healed = true;
+ private int hits;
+ private int misses;
 
     Nemesis(
             Rig rig,
@@ -69,7 +73,7 @@ final class Nemesis {
             Fault fault = deck.remove();
             if (fault.reach() == Fault.Reach.SCRIPTED && !healed && !awaitHealing("earlier faults")) return false;
 
-            var episode = new Episode(rig, history, narrator);
+            var episode = newEpisode();
             switch (fault) {
                 case AMNESIA -> playAmnesia(episode);
                 case MEMBERSHIP_CHANGE -> playMembershipChange(episode);
@@ -82,14 +86,14 @@ final class Nemesis {
                     && fault.reach() != Fault.Reach.SCRIPTED
                     && dice.percent(25);
             if (!hurry && !awaitHealing(episode.toString())) return false;
-        } while (System.nanoTime() - end < 0);
+        } while (System.nanoTime() - end < 0 || tooManyMissed());
         return healed || awaitHealing("the last faults");
     }
 
     /** To be called while no client reads. */
     void damageUnread() {
         if (!faults.contains(Fault.DAMAGE_EVERYWHERE)) return;
-        var episode = new Episode(rig, history, narrator);
+        var episode = newEpisode();
         episode.heal(episode.add(Fault.DAMAGE_EVERYWHERE, damage.requireRepairUnread(dice.shuffled(rig.machines()))));
     }
 
@@ -99,9 +103,18 @@ final class Nemesis {
         if (dice.percent(50)) rig.machines().forEach(Machine::kill);
         wiped.forEach(Machine::setDiskAside);
         rig.machines().forEach(Machine::start);
-        var episode = new Episode(rig, history, narrator);
+        var episode = newEpisode();
         episode.heal(episode.add(Fault.WIPED_MAJORITY, new Strike(wiped, "", true, () -> {})));
         expect.wipedMajorityStops(wiped, operator);
+    }
+
+    private Episode newEpisode() {
+        return new Episode(rig, history, narrator, hit -> { if (hit) hits++; else misses++; });
+    }
+
+    /** A short run with bad luck goes on a little, rather than fail for want of teeth. The finale may miss once more. */
+    private boolean tooManyMissed() {
+        return misses > 0 && misses < MOST_MISSES_MADE_UP && hits <= 2 * (misses + 1);
     }
 
     private void play(Fault first, Episode episode) {
@@ -109,7 +122,8 @@ final class Nemesis {
         for (int more = dice.percent(55) ? 0 : dice.between(1, 2); more > 0; more--) {
             dice.pause(0, 1_500);
             Fault next = dice.oneOf(among(Fault.Reach.FINALE, Fault.Reach.SCRIPTED));
-            if (next != first && !clash(first, next)) episode.add(next, strike(next));
+            boolean anyRunning = rig.machines().stream().anyMatch(Machine::isRunning);
+ if (anyRunning && next != first && !clash(first, next)) episode.add(next, strike(next));
         }
         episode.hold(Duration.ofMillis(dice.between(500, 4_000)));
         if (healed && episode.victims().size() <= rig.minority())
@@ -238,7 +252,10 @@ final class Nemesis {
     }
 
     private List<Machine> someMachines(int count) {
-        return (dice.percent(35) ? leaderFirst() : dice.shuffled(rig.machines())).subList(0, count);
+        List<Machine> order = dice.percent(35) ? leaderFirst() : dice.shuffled(rig.machines());
+ // Most faults would miss a node that is down, so at least the first victim is running.
+ order.stream().filter(Machine::isRunning).findFirst().ifPresent(running -> Collections.swap(order, 0, order.indexOf(running)));
+ return order.subList(0, count);
     }
 
     private List<Machine> leaderFirst() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -137,16 +138,16 @@ public final class Workload implements AutoCloseable {
         Patience.within(limit, () -> subscribersUnderWay.get() == 0);
     }
 
-    /** Records the first log that can be read as the one to judge by, and a digest of each node's. */
+    /** Records the log to judge by, from the first node that serves each part of it, and a digest of each node's own. */
     public void recordLogs(Duration limit) {
-        boolean haveReference = false;
+        var recorded = new AtomicLong();
         for (String node : doors.nodes()) {
-            var log = new LogReader(doors.to(node, dice), haveReference ? _ -> {} : history::record);
+            var log = new LogReader(doors.to(node, dice), event -> { if (event.position() <= recorded.get()) return; history.record(event); recorded.set(event.position()); });
             boolean whole = log.readToFreshHead(limit);
             history.observe(
                     Promise.LOGS_ARE_IDENTICAL, whole, node + " did not serve its whole log: " + log.lastFailure());
             if (whole) history.record(log.copy());
-            haveReference |= log.copy().events() > 0;
+            
         }
     }
 

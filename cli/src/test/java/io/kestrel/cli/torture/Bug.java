@@ -1,0 +1,41 @@
+package io.kestrel.cli.torture;
+
+import io.kestrel.lab.check.Promise;
+import io.kestrel.lab.torture.Fault;
+import java.util.List;
+
+/** A mistake that real stores have made, the fault that brings it out, and the promise that it breaks. */
+enum Bug {
+    WINDOW_IGNORES_UNCOMMITTED_EVENTS(Fault.SLOW_DISK, Promise.CONDITIONAL, new Gutted("sequencer.Window", "exceeds")),
+    ACKNOWLEDGES_BEFORE_SYNC(
+            Fault.POWER_LOSS_EVERYWHERE,
+            Promise.DURABLE,
+            new Gutted("log.TailFile", "sync"),
+            // Without these two the store notices the loss and stops, which is a slower thing to wait for.
+            new Gutted("log.SyncMark", "raiseTo"),
+            new Gutted("consensus.folder.DataFolder", "saveCheckpoint")),
+    REJOIN_RULES_OFF(Fault.AMNESIA, Promise.DURABLE, new Gutted("consensus.rejoin.Standing", "trusted", 1)),
+    FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
+    STALE_FRESH_READS(Fault.DELAY, Promise.FRESH_IS_FRESH, new Gutted("node.read.FreshHead", "position")),
+    SUBSCRIPTION_SKIPS(
+            Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch"));
+
+    /** A method of the store, under {@code io.kestrel}, that does nothing but return this number, or null. */
+    record Gutted(String type, String method, int result) {
+        Gutted(String type, String method) {
+            this(type, method, 0);
+        }
+    }
+
+    final Fault broughtOutBy;
+    final Promise breaks;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<Gutted> changes;
+
+    Bug(Fault broughtOutBy, Promise breaks, Gutted... changes) {
+        this.broughtOutBy = broughtOutBy;
+        this.breaks = breaks;
+        this.changes = List.of(changes);
+    }
+}

@@ -1,0 +1,89 @@
+package io.kestrel.cli.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.ProtectionDomain;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/** A Java agent that plants a {@link Bug} in a node as its classes load, so that the server needs no switch for it. */
+public final class BugPlanter implements ClassFileTransformer {
+    private final Bug bug;
+
+    private BugPlanter(Bug bug) {
+        this.bug = bug;
+    }
+
+    /** The JVM flag that plants it. The jar holds only a manifest, since nodes share this class path. */
+    static String flagFor(Bug bug, Path folder) throws IOException {
+        var manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().putValue("Premain-Class", BugPlanter.class.getName());
+        Path jar = folder.resolve("planter.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        return "-javaagent:" + jar + "=" + bug;
+    }
+
+    /** Fails if the store has changed so that the bug could not be planted, which would look like a blind checker. */
+    static void requireSoil(Bug bug) throws ClassNotFoundException {
+        for (Bug.Gutted change : bug.changes) {
+            var type = Class.forName("io.kestrel." + change.type(), false, BugPlanter.class.getClassLoader());
+            assertThat(type.getDeclaredMethods())
+                    .as("the methods of %s", type)
+                    .anyMatch(method -> method.getName().equals(change.method()));
+        }
+    }
+
+    public static void premain(String bug, Instrumentation jvm) {
+        jvm.addTransformer(new BugPlanter(Bug.valueOf(bug)));
+    }
+
+    @Override
+    public byte @Nullable [] transform(
+            ClassLoader loader, @Nullable String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
+        if (name == null || !name.startsWith("io/kestrel/")) return null;
+        byte[] planted = bytes;
+        for (Bug.Gutted change : bug.changes) {
+            if (name.replace('/', '.').equals("io.kestrel." + change.type()))
+                planted = gut(ClassFile.of().parse(planted), change);
+        }
+        return planted;
+    }
+
+    private static byte[] gut(ClassModel type, Bug.Gutted change) {
+        return ClassFile.of().transformClass(type, (builder, element) -> {
+            if (element instanceof MethodModel method && method.methodName().equalsString(change.method())) {
+                TypeKind kind = TypeKind.from(method.methodTypeSymbol().returnType());
+                builder.withMethodBody(
+                        method.methodName(),
+                        method.methodType(),
+                        method.flags().flagsMask(),
+                        code -> onlyReturn(code, kind, change.result()));
+            } else {
+                builder.with(element);
+            }
+        });
+    }
+
+    private static void onlyReturn(CodeBuilder code, TypeKind kind, int result) {
+        switch (kind) {
+            case VOID -> {}
+            case REFERENCE -> code.aconst_null();
+            case LONG -> code.loadConstant((long) result);
+            default -> code.loadConstant(result);
+        }
+        code.return_(kind);
+    }
+}

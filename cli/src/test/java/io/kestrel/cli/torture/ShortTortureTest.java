@@ -1,0 +1,21 @@
+package io.kestrel.cli.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.Main;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+
+class ShortTortureTest {
+    /** Each run has a new seed. A failure names it, and leaves its evidence in target/torture. */
+    @Test
+    void aShortRunBreaksNoPromise() {
+        var output = new StringWriter();
+        var out = new PrintWriter(output);
+
+        int exitCode = Main.run(out, out, "torture", "--minutes", "0.5", "--rate", "200", "--dir", "target/torture");
+
+        assertThat(exitCode).as(output.toString()).isZero();
+    }
+}
