@@ -4,8 +4,8 @@ import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
-import io.kestrel.lab.torture.machine.Flip;
 import io.kestrel.lab.torture.machine.Machine;
+import io.kestrel.lab.torture.machine.Wound;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,13 +14,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** Flips bits, and sees to it that those which matter get repaired. */
+/** Damages files, and sees to it that what matters gets repaired. */
 final class Damage {
     private static final Duration TIME_TO_REPAIR = Duration.ofSeconds(90);
 
     private final HistoryWriter history;
     private final Dice dice;
-    private final Map<Flip, Machine> awaitingRepair = new LinkedHashMap<>();
+    private final Map<Wound, Machine> awaitingRepair = new LinkedHashMap<>();
 
     Damage(HistoryWriter history, Dice dice) {
         this.history = history;
@@ -29,29 +29,29 @@ final class Damage {
 
     /** Under a running node, or under one that finds it at its next start. */
     Strike flipAnywhere(List<Machine> victims) {
-        var flips = new ArrayList<Flip>();
+        var wounds = new ArrayList<Wound>();
         for (Machine victim : victims) {
             boolean whileDown = dice.percent(50);
             if (whileDown) victim.kill();
-            dice.several(1, 3, () -> Flip.anywhere(victim.node().dataDir(), dice))
-                    .forEach(flip -> flip.ifPresent(made -> note(made, victim, flips)));
+            dice.several(1, 3, () -> Wound.anywhere(victim.node().dataDir(), dice))
+                    .forEach(wound -> wound.ifPresent(made -> note(made, victim, wounds)));
         }
-        boolean restart = flips.stream().anyMatch(flip -> !flip.inUse());
-        return new Strike(victims, flips.toString(), !flips.isEmpty(), () -> {
+        boolean restart = wounds.stream().anyMatch(wound -> wound.cure() == Wound.Cure.UNKNOWN);
+        return new Strike(victims, wounds.toString(), !wounds.isEmpty(), () -> {
             // Damage that might lie unnoticed is brought to light now, while it still counts against the minority.
             if (restart) victims.forEach(Machine::kill);
             victims.forEach(Machine::start);
         });
     }
 
-    Strike flipColdEvents(List<Machine> victims) {
-        var flips = new ArrayList<Flip>();
+    Strike woundColdEvents(List<Machine> victims) {
+        var wounds = new ArrayList<Wound>();
         for (int i = 0; i < victims.size(); i++) {
             Machine victim = victims.get(i);
-            Flip.inColdEvent(victim.node().dataDir(), i, victims.size(), dice)
-                    .ifPresent(flip -> note(flip, victim, flips));
+            Wound.inColdEvent(victim.node().dataDir(), i, victims.size(), dice)
+                    .ifPresent(wound -> note(wound, victim, wounds));
         }
-        return new Strike(victims, flips.toString(), !flips.isEmpty(), () -> {});
+        return new Strike(victims, wounds.toString(), !wounds.isEmpty(), () -> {});
     }
 
     boolean isOutstanding() {
@@ -59,9 +59,9 @@ final class Damage {
     }
 
     void awaitRepair() {
-        Patience.within(TIME_TO_REPAIR, () -> awaitingRepair.keySet().stream().allMatch(Flip::isGone));
-        awaitingRepair.forEach((flip, machine) ->
-                history.observe(Promise.DAMAGE_IS_REPAIRED, flip.isGone(), machine + " did not repair " + flip));
+        Patience.within(TIME_TO_REPAIR, () -> awaitingRepair.keySet().stream().allMatch(Wound::isHealed));
+        awaitingRepair.forEach((wound, machine) ->
+                history.observe(Promise.DAMAGE_IS_REPAIRED, wound.isHealed(), machine + " did not repair " + wound));
         awaitingRepair.clear();
     }
 
@@ -69,7 +69,7 @@ final class Damage {
     Strike requireRepairUnread(List<Machine> victims) {
         List<Integer> printed =
                 victims.stream().map(victim -> victim.node().output().length()).toList();
-        Strike strike = flipColdEvents(victims);
+        Strike strike = woundColdEvents(victims);
         Set<Machine> damaged = Set.copyOf(awaitingRepair.values());
         awaitRepair();
         for (Machine victim : damaged) {
@@ -86,8 +86,8 @@ final class Damage {
         return strike;
     }
 
-    private void note(Flip flip, Machine victim, List<Flip> flips) {
-        flips.add(flip);
-        if (flip.inUse()) awaitingRepair.put(flip, victim);
+    private void note(Wound wound, Machine victim, List<Wound> wounds) {
+        wounds.add(wound);
+        if (wound.cure() != Wound.Cure.UNKNOWN) awaitingRepair.put(wound, victim);
     }
 }

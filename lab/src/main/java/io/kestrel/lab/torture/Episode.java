@@ -20,13 +20,14 @@ final class Episode {
     private final Rig rig;
     private final HistoryWriter history;
     private final Consumer<String> narrator;
- private final Consumer<Boolean> onHitOrMiss;
+    private final Consumer<Boolean> onHitOrMiss;
     private final List<Active> active = new ArrayList<>();
     private final List<String> story = new ArrayList<>();
 
     private record Active(Fault fault, Strike strike, long since) {}
 
-    Episode(Rig rig, HistoryWriter history, Consumer<String> narrator, Consumer<Boolean> onHitOrMiss) { this.onHitOrMiss = onHitOrMiss;
+    Episode(Rig rig, HistoryWriter history, Consumer<String> narrator, Consumer<Boolean> onHitOrMiss) {
+        this.onHitOrMiss = onHitOrMiss;
         this.rig = rig;
         this.history = history;
         this.narrator = narrator;
@@ -55,7 +56,7 @@ final class Episode {
         for (Active each : List.copyOf(active)) {
             if (!each.strike().equals(strike)) continue;
             boolean hit = strike.hit().getAsBoolean();
- onHitOrMiss.accept(hit);
+            onHitOrMiss.accept(hit);
             history.record(new Fact.Injected(
                     each.fault().label(), strike.victims() + " " + strike.detail(), each.since(), history.now(), hit));
             narrator.accept("  end of " + each.fault().label() + (hit ? "" : ", which missed"));

@@ -29,7 +29,7 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
 
     boolean everyNodeHeals(String after) {
         var pending = new ArrayList<>(rig.machines());
-        boolean healed = Patience.within(TIME_TO_HEAL, () -> {
+        Patience.within(TIME_TO_HEAL, () -> {
             // A crash is recorded as a violation here, and the run goes on to look for more.
             rig.machines().forEach(Machine::start);
             pending.removeIf(machine -> machine.node().isReady() && workload.commitsThrough(machine.id()));
@@ -37,8 +37,9 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
                 rig.machines().stream()
                         .filter(machine -> !machine.node().isReady())
                         .forEach(pending::add);
-            return pending.isEmpty();
+            return pending.isEmpty() || pending.stream().anyMatch(Machine::keepsCrashing);
         });
+        boolean healed = pending.isEmpty();
         if (healed) rig.machines().forEach(Machine::noteReady);
         observe(Promise.HEALS_BY_ITSELF, healed, pending + " did not recover from " + after);
         return healed;

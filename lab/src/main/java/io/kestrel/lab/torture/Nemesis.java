@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 final class Nemesis {
     private static final int MOST_MISSES_MADE_UP = 10;
 
- private final Rig rig;
+    private final Rig rig;
     private final Workload workload;
     private final HistoryWriter history;
     private final Dice dice;
@@ -41,8 +41,8 @@ final class Nemesis {
     private final Deque<Fault> deck = new ArrayDeque<>();
     private final Set<Machine> harmedDisks = new LinkedHashSet<>();
     private boolean healed = true;
- private int hits;
- private int misses;
+    private int hits;
+    private int misses;
 
     Nemesis(
             Rig rig,
@@ -109,7 +109,10 @@ final class Nemesis {
     }
 
     private Episode newEpisode() {
-        return new Episode(rig, history, narrator, hit -> { if (hit) hits++; else misses++; });
+        return new Episode(rig, history, narrator, hit -> {
+            if (hit) hits++;
+            else misses++;
+        });
     }
 
     /** A short run with bad luck goes on a little, rather than fail for want of teeth. The finale may miss once more. */
@@ -123,7 +126,7 @@ final class Nemesis {
             dice.pause(0, 1_500);
             Fault next = dice.oneOf(among(Fault.Reach.FINALE, Fault.Reach.SCRIPTED));
             boolean anyRunning = rig.machines().stream().anyMatch(Machine::isRunning);
- if (anyRunning && next != first && !clash(first, next)) episode.add(next, strike(next));
+            if (anyRunning && next != first && !clash(first, next)) episode.add(next, strike(next));
         }
         episode.hold(Duration.ofMillis(dice.between(500, 4_000)));
         if (healed && episode.victims().size() <= rig.minority())
@@ -213,7 +216,7 @@ final class Nemesis {
             case POWER_LOSS, POWER_LOSS_EVERYWHERE -> machines.cutPower(victims, false);
             case TORN_WRITES, TORN_WRITES_EVERYWHERE -> machines.cutPower(victims, true);
             case FLIPPED_BIT -> damage.flipAnywhere(victims);
-            case DAMAGE_EVERYWHERE -> damage.flipColdEvents(victims);
+            case DAMAGE_EVERYWHERE -> damage.woundColdEvents(victims);
             case WIPED_DISK -> machines.wipe(victims);
             case ROLLED_BACK_DISK -> machines.rollBack(victims);
             case FULL_DISK -> machines.fillDisk(victims);
@@ -253,9 +256,12 @@ final class Nemesis {
 
     private List<Machine> someMachines(int count) {
         List<Machine> order = dice.percent(35) ? leaderFirst() : dice.shuffled(rig.machines());
- // Most faults would miss a node that is down, so at least the first victim is running.
- order.stream().filter(Machine::isRunning).findFirst().ifPresent(running -> Collections.swap(order, 0, order.indexOf(running)));
- return order.subList(0, count);
+        // Most faults would miss a node that is down, so at least the first victim is running.
+        order.stream()
+                .filter(Machine::isRunning)
+                .findFirst()
+                .ifPresent(running -> Collections.swap(order, 0, order.indexOf(running)));
+        return order.subList(0, count);
     }
 
     private List<Machine> leaderFirst() {

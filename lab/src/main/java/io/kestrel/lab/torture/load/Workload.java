@@ -142,12 +142,15 @@ public final class Workload implements AutoCloseable {
     public void recordLogs(Duration limit) {
         var recorded = new AtomicLong();
         for (String node : doors.nodes()) {
-            var log = new LogReader(doors.to(node, dice), event -> { if (event.position() <= recorded.get()) return; history.record(event); recorded.set(event.position()); });
+            var log = new LogReader(doors.to(node, dice), event -> {
+                if (event.position() <= recorded.get()) return;
+                history.record(event);
+                recorded.set(event.position());
+            });
             boolean whole = log.readToFreshHead(limit);
             history.observe(
                     Promise.LOGS_ARE_IDENTICAL, whole, node + " did not serve its whole log: " + log.lastFailure());
             if (whole) history.record(log.copy());
-            
         }
     }
 

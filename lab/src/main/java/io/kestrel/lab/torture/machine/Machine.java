@@ -28,6 +28,7 @@ public final class Machine {
     private Controls controls = Controls.SOUND;
     private long stoppedSince = RUNNING;
     private boolean mayStopByItself;
+    private int crashes;
 
     public Machine(LocalNode node, HistoryWriter history) {
         this.node = node;
@@ -163,7 +164,13 @@ public final class Machine {
         return Files.exists(ailment.markerIn(folder));
     }
 
+    /** Whether it keeps stopping by itself, so that there is no point in waiting for it. */
+    public boolean keepsCrashing() {
+        return crashes > 1;
+    }
+
     public void noteReady() {
+        crashes = 0;
         if (!has(Ailment.FAILING_SYNC)) mayStopByItself = false;
     }
 
@@ -191,6 +198,7 @@ public final class Machine {
         if (!node.endedByItself() || mayStopByItself) return;
         history.observe(Promise.NO_CRASHES, false, id() + " stopped by itself. " + node.describe());
         mayStopByItself = true;
+        crashes++;
     }
 
     private void noteStopped() {
