@@ -21,7 +21,8 @@ record Census(Verdict verdict) {
             case Fact.Unanswered _ -> verdict.tally("reads and look-ups that failed", 1);
             case Fact.Delivered delivered ->
                 verdict.tally(
-                        "subscriptions: events delivered", delivered.events().positions().length);
+                        "subscriptions: events delivered, " + delivered.call().route(),
+                        delivered.events().positions().length);
             case Fact.Injected fault -> verdict.tally((fault.hit() ? HIT : MISSED) + fault.kind(), 1);
             default -> {}
         }

@@ -6,6 +6,8 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import java.time.Duration;
@@ -26,6 +28,11 @@ record DirectDoor(String node, NodeHandle handle) implements Door {
     @Override
     public ReadResult read(Read read, Duration timeout) {
         return handle.read(read, timeout).join();
+    }
+
+    @Override
+    public Feed subscribe(Query query, Position after) {
+        return Feed.of(handle.subscribe(query, after));
     }
 
     @Override

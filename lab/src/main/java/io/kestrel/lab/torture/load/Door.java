@@ -5,6 +5,8 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import java.time.Duration;
@@ -21,4 +23,6 @@ interface Door {
     ReadResult read(Read read, Duration timeout);
 
     KeyLookup lookUp(String key, Consistency consistency, Duration timeout);
+
+    Feed subscribe(Query query, Position after);
 }

@@ -59,6 +59,10 @@ final class Doors implements AutoCloseable {
         return dice.oneOf(clients);
     }
 
+    Door anyNode(Dice dice) {
+        return dice.percent(70) ? anyDirect(dice) : dice.oneOf(http);
+    }
+
     Door any(Dice dice) {
         return dice.percent(60) ? anyDirect(dice) : dice.percent(70) ? anyClient(dice) : dice.oneOf(http);
     }

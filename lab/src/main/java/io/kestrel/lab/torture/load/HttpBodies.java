@@ -118,7 +118,7 @@ final class HttpBodies {
         return holder.get("events").valueStream().map(HttpBodies::toEvent).toList();
     }
 
-    private static StoredEvent toEvent(JsonNode json) {
+    static StoredEvent toEvent(JsonNode json) {
         Data data = json.has("dataBase64")
                 ? Data.wrap(Base64.getDecoder().decode(json.get("dataBase64").asText()))
                 : Data.of(json.get("data").asText());
@@ -169,7 +169,7 @@ final class HttpBodies {
         return json;
     }
 
-    private static Map<String, Object> query(Query query) {
+    static Map<String, Object> query(Query query) {
         return Map.of(
                 "items",
                 query.items().stream()

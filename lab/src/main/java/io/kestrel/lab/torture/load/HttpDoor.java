@@ -8,6 +8,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
@@ -76,6 +77,16 @@ record HttpDoor(String node, String address) implements Door {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public Feed subscribe(Query query, Position after) {
+        String json = HttpBodies.JSON.valueToTree(HttpBodies.query(query)).toString();
+        HttpRequest request = request(
+                        "subscribe", "&query=" + URLEncoder.encode(json, StandardCharsets.UTF_8), Calls.TIMEOUT)
+                .header("Last-Event-ID", after.toString())
+                .build();
+        return EventSource.feed(HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()));
     }
 
     private JsonNode post(String route, Object body, Duration timeout) throws IOException {

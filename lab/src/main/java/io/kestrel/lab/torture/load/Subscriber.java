@@ -1,6 +1,5 @@
 package io.kestrel.lab.torture.load;
 
-import io.kestrel.client.Subscription;
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
@@ -42,25 +41,19 @@ final class Subscriber {
 
     void run() {
         while (!stopped) {
-            Position after = Position.of(through);
-            if (throughClient) {
-                ClientDoor door = doors.anyClient(dice);
-                follow(door, door.client().subscribe(query, after));
-            } else {
-                DirectDoor door = doors.anyDirect(dice);
-                follow(door, door.handle().subscribe(query, after));
-            }
+            Door door = throughClient ? doors.anyClient(dice) : doors.anyNode(dice);
+            follow(door, door.subscribe(query, Position.of(through)));
             // Time to fall behind, so that the next subscription passes from history to live events.
             dice.pause(20, dice.percent(20) ? 2_000 : 200);
         }
     }
 
-    private void follow(Door door, Subscription subscription) {
+    private void follow(Door door, Feed feed) {
         long leaveAt = throughClient ? Long.MAX_VALUE : history.now() + dice.between(500, 10_000) * 1_000L;
         long start = history.now();
-        try (subscription) {
+        try {
             while (!stopped && history.now() < leaveAt) {
-                CompletableFuture<Delivery> next = subscription.nextAsync();
+                CompletableFuture<Delivery> next = feed.next().get();
                 // The full client is left to find another node by itself, however long that takes.
                 while (!arrives(next)) {
                     if (stopped || !throughClient) return;
@@ -74,6 +67,8 @@ final class Subscriber {
         } catch (CompletionException e) {
             history.record(new Fact.Unanswered(
                     new Call(door.node(), door.route(), start, history.now()), "subscription: " + e.getCause()));
+        } finally {
+            feed.close().run();
         }
     }
 
