@@ -31,7 +31,10 @@ final class ErrorReporter implements CommandLine.IParameterExceptionHandler, Com
         return switch (failure) {
             case CommandFailure known -> known.exitCode();
             case InvalidRequestException _ -> ExitCode.INVALID;
-            case UnavailableException _ -> ExitCode.UNAVAILABLE;
+            case UnavailableException _ -> {
+                err.println("Try again, or see what 'kestrel status' says.");
+                yield ExitCode.UNAVAILABLE;
+            }
             case StartupException _, ClusterException _ -> ExitCode.FAILED;
             default -> {
                 failure.printStackTrace(err);

@@ -9,6 +9,7 @@ import io.kestrel.node.NodeConfig;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Mixin;
           or broken invariant""")
 public final class NodeCommand implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
 
     private final UnaryOperator<NodeConfig> adjust;
@@ -81,7 +83,11 @@ public final class NodeCommand implements Runnable {
                 options.peer,
                 options.data.toAbsolutePath());
         // Only a signal or a fatal failure ends a node.
-        new CompletableFuture<Void>().join();
+        var log = new StatusLog();
+        while (true) {
+            log.note(node.store().status());
+            LockSupport.parkNanos(STATUS_INTERVAL.toNanos());
+        }
     }
 
     /** The node closes first, so that the answers it still owes can leave through the gateway. */

@@ -5,11 +5,13 @@ import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.cluster.ClusterFile;
+import io.kestrel.model.UnavailableException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -59,6 +61,17 @@ public final class Connection {
 
     public KestrelClient open() {
         return KestrelClient.builder(addresses()).timeout(timeout()).build();
+    }
+
+    /** The client gives only its last reason for failing, which need not say whom it tried. */
+    void read(Consumer<KestrelClient> reads) {
+        try (KestrelClient client = open()) {
+            reads.accept(client);
+        } catch (UnavailableException e) {
+            throw new UnavailableException(
+                    "No answer from " + String.join(", ", addresses()) + ". The last try ended with: " + e.getMessage(),
+                    e.retryAfter());
+        }
     }
 
     private static Optional<List<String>> addressesIn(Path dir) {

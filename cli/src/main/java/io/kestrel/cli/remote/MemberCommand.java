@@ -89,7 +89,7 @@ public final class MemberCommand {
                     String id,
             @Mixin Connection connection,
             @Mixin Output output) {
-        new Operator(connection, output).askAnyNode("handing over", admin -> admin.transferLeadership(id));
+        new Operator(connection, output).keepAsking("handing over", admin -> admin.transferLeadership(id));
         done(output, id == null ? "Leadership has been handed over." : id + " leads.");
     }
 
@@ -125,11 +125,11 @@ public final class MemberCommand {
 
     private static void addVoter(String id, Address peer, Connection connection, Output output) {
         new Operator(connection, output)
-                .askAnyNode(id + " is catching up", admin -> admin.addVoter(id, peer.toString()));
+                .keepAsking(id + " is catching up", admin -> admin.addVoter(id, peer.toString()));
     }
 
     private static void removeVoter(String id, Connection connection, Output output) {
-        new Operator(connection, output).askAnyNode("removing " + id, admin -> admin.removeVoter(id));
+        new Operator(connection, output).keepAsking("removing " + id, admin -> admin.removeVoter(id));
     }
 
     private static void done(Output output, String text) {

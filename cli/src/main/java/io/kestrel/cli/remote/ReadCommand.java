@@ -70,10 +70,10 @@ public final class ReadCommand implements Runnable {
         Selection.Mode mode =
                 count ? Selection.Mode.COUNT : backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
         var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode, limit);
-        try (KestrelClient client = connection.open()) {
+        connection.read(client -> {
             if (count) printCount(client.read(Read.of(selection).with(consistency)));
             else printEvents(client, selection, consistency);
-        }
+        });
     }
 
     private void printCount(ReadResult result) {

@@ -57,7 +57,7 @@ public final class StatusCommand implements Callable<Integer> {
         return table
                 + survey.statuses().stream()
                         .filter(status -> status.waitingFor() != null)
-                        .map(status -> "\n\n" + status.node() + ": " + status.waitingFor())
+                        .map(status -> "\n\n" + status.node() + " is waiting: " + status.waitingFor())
                         .collect(Collectors.joining());
     }
 

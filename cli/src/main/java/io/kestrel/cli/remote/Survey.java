@@ -70,7 +70,20 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
     }
 
     List<Member> members() {
-        return bestInformed().map(NodeStatus::members).orElse(List.of());
+        return bestInformed().map(NodeStatus::members).orElse(List.of()).stream()
+                .map(this::withAddresses)
+                .toList();
+    }
+
+    /** A node that has restarted knows no client addresses for a member that has been down since. Another node may. */
+    private Member withAddresses(Member member) {
+        if (!member.grpcAddress().isEmpty()) return member;
+        return statuses().stream()
+                .flatMap(status -> status.members().stream())
+                .filter(known ->
+                        known.id().equals(member.id()) && !known.grpcAddress().isEmpty())
+                .findAny()
+                .orElse(member);
     }
 
     boolean hasLeader() {

@@ -57,8 +57,11 @@ public final class TailCommand implements Runnable {
     @Override
     public void run() {
         Query query = filter.query();
-        try (KestrelClient client = connection.open();
-                Subscription subscription = client.subscribe(query, start(client, query))) {
+        connection.read(client -> follow(client, query));
+    }
+
+    private void follow(KestrelClient client, Query query) {
+        try (Subscription subscription = client.subscribe(query, start(client, query))) {
             long printed = 0;
             while (printed < limit && !output.isClosed()) {
                 for (StoredEvent event : subscription.next().events()) {

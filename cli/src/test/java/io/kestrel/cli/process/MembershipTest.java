@@ -85,7 +85,8 @@ class MembershipTest extends RealProcessTest {
                 .isNotZero();
         assertThat(kestrel("member", "transfer-leader", "n7").exitCode()).isNotZero();
         kestrel("member", "replace", "n7", "n8", "127.0.0.1:1").endedWith(ExitCode.INVALID);
-        assertThat(kestrel("member", "add", "n2", "127.0.0.1:1").exitCode())
+        assertThat(kestrel("member", "add", "n2", "127.0.0.1:1", "--timeout", "2")
+                        .exitCode())
                 .as("adding a node that is not there")
                 .isNotZero();
 

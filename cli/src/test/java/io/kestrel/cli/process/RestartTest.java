@@ -28,6 +28,22 @@ class RestartTest extends RealProcessTest {
     }
 
     @Test
+    void aRestartTakesUpFromItsCheckpointAndIndexFiles() {
+        start(options(3).customise(spec -> spec.plusArguments("--size", "tiny")));
+        Buyers buyers = startBuyers();
+        LocalNode node = cluster.followers().getFirst();
+        long applied = detail(node, "appliedIndex");
+        await("a checkpoint past that", () -> {
+            buyers.awaitMoreSales();
+            node.restart();
+            return detail(node, "bootIndex") >= applied;
+        });
+
+        assertThat(detail(node, "indexRebuilds")).isZero();
+        audit(buyers);
+    }
+
+    @Test
     void keysAndConditionsReachBackThroughACrashAndAPoliteStop() {
         start(3);
         Append sale = sale("A1", "ada");
@@ -47,5 +63,9 @@ class RestartTest extends RealProcessTest {
         }
 
         assertThat(logOfEveryNode()).hasSize(1);
+    }
+
+    private static long detail(LocalNode node, String name) {
+        return Long.parseLong(String.valueOf(node.awaitReady().details().get(name)));
     }
 }

@@ -2,15 +2,21 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.torture.TorturedNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.torture.machine.Controls.Ailment;
+import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
@@ -155,6 +161,31 @@ class StorageBugsOfOtherStoresTest extends RealProcessTest {
         buyers.awaitMoreSales();
 
         audit(buyers);
+    }
+
+    /** Tephra. */
+    @Test
+    void aDiskThatFillsAtASegmentChangeDoesNotBlockARestart() throws IOException {
+        start(options(1).customise(spec -> Machine.install(spec, true).withMainClass(TorturedNode.class.getName())));
+        LocalNode node = cluster.node("n1");
+        var machine = new Machine(node, closedAfterwards(new HistoryWriter(dir.resolve("history"))));
+        Append endsTheSegment = Append.of(Event.of("PosterUploaded").withData(Data.wrap(new byte[1 << 20])));
+        List<Event> acknowledged = new ArrayList<>(endsTheSegment.events());
+        committed(at(node).settle(endsTheSegment));
+
+        machine.afflict(Ailment.FULL, controls -> controls);
+        await("an append that finds no room", () -> {
+            Append another = endsTheSegment.withKey(Keys.next());
+            if (!(at(node).tryOnce(another) instanceof Committed)) return machine.met(Ailment.FULL);
+            acknowledged.addAll(another.events());
+            return false;
+        });
+        node.restart();
+        node.await("saying that its disk is full", status -> status.waitingFor() != null);
+        machine.cure(Ailment.FULL);
+
+        committed(at(node).settle(sale("A1", "ada")));
+        assertThat(logOfEveryNode()).map(StoredEvent::event).startsWith(acknowledged.toArray(Event[]::new));
     }
 
     private void startTiny(int nodes) {
