@@ -20,7 +20,7 @@ A segment is records and nothing else: a 72-byte header (`RecordHeader`), then t
   intended: each header says how far this node had synced when it wrote it (see below).
 - **An event's checksum is its body's CRC mixed with its position.** The CRC is computed in parallel before the position
   exists (112 ns an event, with the encoding). Sealing then copies, mixes and hashes once: 284 ns for a 402-byte event.
-- **Offsets are hints.** What they lead to is verified, so the sidecar is never synced, and is rebuilt when it misleads.
+- **Offsets are hints.** What they lead to is verified, so no commit waits for the sidecar's sync, and it is rebuilt when it misleads.
   An old event takes two reads and 2.3 µs from the page cache; one in the tail takes one and 1.6 µs. A cursor reads
   8.6M events/s.
 

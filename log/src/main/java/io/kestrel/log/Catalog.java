@@ -1,11 +1,15 @@
 package io.kestrel.log;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.ToLongFunction;
@@ -29,6 +33,7 @@ final class Catalog {
     private volatile SegmentTable tail;
     private volatile List<SegmentTable> recent = List.of();
     private volatile Fingerprint tip;
+    private final Queue<Segment> unsyncedSidecars = new ConcurrentLinkedQueue<>();
     private final AtomicLong truncations = new AtomicLong();
 
     Catalog(Path directory, int openFiles, List<Segment> segments, SegmentTable tail, Fingerprint tip) {
@@ -136,7 +141,19 @@ final class Catalog {
                 Disk.write(file, 0, bytes);
                 file.truncate(bytes.length);
             }
+            unsyncedSidecars.add(table.segment());
         });
+    }
+
+    /** Nothing waits for this. It only spares the rebuilding, and the false alarm, after a power loss. */
+    void syncSidecars() throws IOException {
+        while (unsyncedSidecars.poll() instanceof Segment segment) {
+            try (var file = FileChannel.open(segment.sidecar(directory))) {
+                file.force(false);
+            } catch (NoSuchFileException e) {
+                // Its segment has been truncated since.
+            }
+        }
     }
 
     private Span lastStartingBy(long wanted, ToLongFunction<Segment> start) {

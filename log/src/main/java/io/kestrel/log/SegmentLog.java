@@ -179,6 +179,7 @@ public final class SegmentLog implements AutoCloseable {
     void keepUp() throws IOException {
         room.check();
         mark.settle();
+        catalog.syncSidecars();
     }
 
     private void keepUpUntilClosed() {

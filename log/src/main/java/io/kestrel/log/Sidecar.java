@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * A finished segment's offsets on disk: {@code eventOffset:4} for each event, then {@code offset:4 eventsThrough:4}
- * for each entry. It needs no checksum, version or sync, because one that misleads is rebuilt from its segment.
+ * for each entry. It needs no checksum or version, because one that misleads is rebuilt from its segment.
  */
 record Sidecar(FileChannel file, Segment segment, Segment next) implements Offsets {
     static final int EVENT_BYTES = 4;
