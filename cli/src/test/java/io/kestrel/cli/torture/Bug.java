@@ -11,6 +11,8 @@ enum Bug {
             Fault.POWER_LOSS_EVERYWHERE,
             Promise.DURABLE,
             new Gutted("log.TailFile", "sync"),
+            // It syncs only when a segment is full.
+            new Preceded("log.TailFile", "switchTo", "cutAtEnd"),
             // Without these two the store notices the loss and stops, which is a slower thing to wait for.
             new Gutted("log.SyncMark", "raiseTo"),
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint")),
@@ -20,8 +22,18 @@ enum Bug {
     SUBSCRIPTION_SKIPS(
             Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch"));
 
-    /** A method of the store, under {@code io.kestrel}, that does nothing but return this number, or null. */
-    record Gutted(String type, String method, int result) {
+    /** What is done to a method of the store. Types are named from {@code io.kestrel} down. */
+    sealed interface Change {
+        String type();
+
+        String method();
+    }
+
+    /** It first calls another method of its object, which takes and returns nothing. */
+    record Preceded(String type, String method, String by) implements Change {}
+
+    /** It does nothing but return this number, or null. */
+    record Gutted(String type, String method, int result) implements Change {
         Gutted(String type, String method) {
             this(type, method, 0);
         }
@@ -31,9 +43,9 @@ enum Bug {
     final Promise breaks;
 
     @SuppressWarnings("ImmutableEnumChecker")
-    final List<Gutted> changes;
+    final List<Change> changes;
 
-    Bug(Fault broughtOutBy, Promise breaks, Gutted... changes) {
+    Bug(Fault broughtOutBy, Promise breaks, Change... changes) {
         this.broughtOutBy = broughtOutBy;
         this.breaks = breaks;
         this.changes = List.of(changes);

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
+import java.lang.constant.ConstantDescs;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.nio.file.Files;
@@ -38,7 +42,7 @@ public final class BugPlanter implements ClassFileTransformer {
 
     /** Fails if the store has changed so that the bug could not be planted, which would look like a blind checker. */
     static void requireSoil(Bug bug) throws ClassNotFoundException {
-        for (Bug.Gutted change : bug.changes) {
+        for (Bug.Change change : bug.changes) {
             var type = Class.forName("io.kestrel." + change.type(), false, BugPlanter.class.getClassLoader());
             assertThat(type.getDeclaredMethods())
                     .as("the methods of %s", type)
@@ -55,9 +59,14 @@ public final class BugPlanter implements ClassFileTransformer {
             ClassLoader loader, @Nullable String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
         if (name == null || !name.startsWith("io/kestrel/")) return null;
         byte[] planted = bytes;
-        for (Bug.Gutted change : bug.changes) {
-            if (name.replace('/', '.').equals("io.kestrel." + change.type()))
-                planted = gut(ClassFile.of().parse(planted), change);
+        for (Bug.Change change : bug.changes) {
+            if (name.replace('/', '.').equals("io.kestrel." + change.type())) {
+                ClassModel type = ClassFile.of().parse(planted);
+                planted = switch (change) {
+                    case Bug.Gutted gutted -> gut(type, gutted);
+                    case Bug.Preceded preceded -> precede(type, preceded);
+                };
+            }
         }
         return planted;
     }
@@ -75,6 +84,25 @@ public final class BugPlanter implements ClassFileTransformer {
                 builder.with(element);
             }
         });
+    }
+
+    private static byte[] precede(ClassModel type, Bug.Preceded change) {
+        CodeTransform callFirst = new CodeTransform() {
+            @Override
+            public void atStart(CodeBuilder code) {
+                code.aload(0).invokevirtual(type.thisClass().asSymbol(), change.by(), ConstantDescs.MTD_void);
+            }
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                code.with(element);
+            }
+        };
+        return ClassFile.of()
+                .transformClass(
+                        type,
+                        ClassTransform.transformingMethodBodies(
+                                method -> method.methodName().equalsString(change.method()), callFirst));
     }
 
     private static void onlyReturn(CodeBuilder code, TypeKind kind, int result) {
