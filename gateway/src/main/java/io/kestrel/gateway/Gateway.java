@@ -4,6 +4,7 @@ import io.kestrel.gateway.door.Desk;
 import io.kestrel.gateway.door.Transport;
 import io.kestrel.gateway.grpc.GrpcDoor;
 import io.kestrel.gateway.http.HttpDoor;
+import io.kestrel.gateway.umadb.UmaService;
 import io.kestrel.node.Administration;
 import io.kestrel.node.EventStore;
 import java.net.InetSocketAddress;
@@ -33,7 +34,7 @@ public final class Gateway implements AutoCloseable {
         var desk = new Desk(store, options.bytesInFlight());
         GrpcDoor grpc = null;
         try {
-            grpc = GrpcDoor.open(options.grpc(), transport, desk, administration);
+            grpc = GrpcDoor.open(options.grpc(), transport, desk, administration, UmaService.bind(desk));
             return new Gateway(transport, desk, grpc, HttpDoor.open(options.http(), transport, desk, administration));
         } catch (RuntimeException e) {
             if (grpc != null) grpc.close();

@@ -31,8 +31,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,6 +54,8 @@ final class MemoryStore implements EventStore, Administration {
     final List<Consistency> consistencies = new CopyOnWriteArrayList<>();
     /** Appends whose first event has the type "Held" wait for this. */
     final CompletableFuture<Void> release = new CompletableFuture<>();
+
+    final Queue<AppendResult> nextAnswers = new ConcurrentLinkedQueue<>();
 
     volatile boolean ready = true;
     volatile Member leader = SELF;
@@ -75,7 +79,8 @@ final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
         lastCaller = caller;
-        AppendResult forced = ready ? forcedAnswer : notReady().asRefusal();
+        AppendResult forced = nextAnswers.poll();
+        if (forced == null) forced = ready ? forcedAnswer : notReady().asRefusal();
         if (forced != null) return CompletableFuture.completedFuture(group.answerAll(forced));
         return switch (group.members().getFirst().events().getFirst().type()) {
             case "Held" -> release.thenApply(_ -> commit(group));

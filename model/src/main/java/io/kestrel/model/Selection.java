@@ -39,6 +39,12 @@ public record Selection(Query query, Position after, Position before, Mode mode,
         return new Selection(query, after, position, mode, limit);
     }
 
+    /** Begins with the event at {@code position} itself, so choose the direction first. */
+    public Selection startingAt(Position position) {
+        if (mode != Mode.BACKWARDS) return after(Position.of(Math.max(0, position.value() - 1)));
+        return before(position.equals(Position.END) ? position : Position.of(position.value() + 1));
+    }
+
     public Selection backwards() {
         return new Selection(query, after, before, Mode.BACKWARDS, limit);
     }

@@ -109,6 +109,20 @@ public final class Call {
         return commit(group);
     }
 
+    /**
+     * For clients that know nothing of Refused and Unknown: sends the append again until it has a final answer or the
+     * deadline is near. Once an attempt has been Unknown, a later Refused does not undo that.
+     */
+    public AppendResult settle(Append append) {
+        AppendResult answer = append(append);
+        while (isOpen(answer) && !ended.isDone() && caller.nanosLeft() > 2 * RECHECK_NANOS) {
+            LockSupport.parkNanos(this, RECHECK_NANOS);
+            AppendResult again = commit(Group.of(append)).getFirst();
+            if (!(again instanceof AppendResult.Refused)) answer = again;
+        }
+        return answer;
+    }
+
     public ReadResult read(Read read) {
         Limits.validate(read);
         ReadResult result = desk.store().read(read, caller).join();
@@ -169,6 +183,13 @@ public final class Call {
         }
     }
 
+    /** For a call that polls for ever, which a shutdown must therefore not wait for. */
+    public void pause(Duration duration) {
+        dismiss();
+        LockSupport.parkNanos(this, duration.toNanos());
+        awaitWritable();
+    }
+
     public void awaitWritable() {
         while (!writable.getAsBoolean()) {
             requireOpen();
@@ -212,6 +233,10 @@ public final class Call {
     private void dismiss() {
         long charge = admission.getAndSet(0);
         if (charge > 0) desk.dismiss(client, charge);
+    }
+
+    private static boolean isOpen(AppendResult answer) {
+        return answer instanceof AppendResult.Refused || answer instanceof AppendResult.Unknown;
     }
 
     private static long sizeOf(List<StoredEvent> events) {

@@ -60,7 +60,7 @@ public final class Decoder {
                 throw InvalidRequestException.malformed(
                         "#" + number, "is no field of " + type.getFullName() + "; use this server's .proto files");
             }
-            boolean nested = field.getType() == FieldDescriptor.Type.MESSAGE && !field.isMapField();
+            boolean nested = field.getType() == FieldDescriptor.Type.MESSAGE && !isMetadataEntry(field);
             if (++fields > MOST_FIELDS || (nested && ++messages > MOST_MESSAGES)) {
                 throw InvalidRequestException.tooLarge(
                         field.getName(), "has more entries than a request may hold; split it");
@@ -73,5 +73,9 @@ public final class Decoder {
                 in.skipField(tag);
             }
         }
+    }
+
+    private static boolean isMetadataEntry(FieldDescriptor field) {
+        return field.getName().equals("metadata");
     }
 }

@@ -9,6 +9,7 @@ import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.kestrel.gateway.door.Client;
 import io.kestrel.gateway.door.DeclinedException;
 import io.kestrel.gateway.door.Desk;
@@ -41,9 +42,19 @@ public final class GrpcDoor implements AutoCloseable {
         this.server = server;
     }
 
-    public static GrpcDoor open(InetSocketAddress address, Transport transport, Desk desk, Administration admin) {
-        List<ServerServiceDefinition> services =
-                List.of(StoreService.bind(desk, transport), AdminService.bind(desk, admin));
+    /** @param guest a service that speaks another store's protocol */
+    public static GrpcDoor open(
+            InetSocketAddress address,
+            Transport transport,
+            Desk desk,
+            Administration admin,
+            ServerServiceDefinition guest) {
+        List<ServerServiceDefinition> services = List.of(
+                StoreService.bind(desk, transport),
+                AdminService.bind(desk, admin),
+                HealthService.bind(desk),
+                ProtoReflectionServiceV1.newInstance().bindService(),
+                guest);
         return new GrpcDoor(Transport.bind(
                 "gRPC",
                 address,

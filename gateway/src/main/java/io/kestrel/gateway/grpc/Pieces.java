@@ -8,6 +8,9 @@ import java.util.function.Function;
 
 /** Cuts a page of events into messages of a size that any client accepts. */
 public final class Pieces {
+    /** Most gRPC clients accept 4 MiB a message unless they are told otherwise. */
+    private static final int PIECE_BYTES = 1 << 20;
+
     /** Only the last piece can be empty, and there is always one. */
     public interface Sink<M> {
         void accept(List<M> piece, boolean last);
@@ -16,12 +19,12 @@ public final class Pieces {
     private Pieces() {}
 
     public static <M extends Message> void split(
-            List<StoredEvent> events, int mostBytes, Function<StoredEvent, M> encode, Sink<M> sink) {
+            List<StoredEvent> events, Function<StoredEvent, M> encode, Sink<M> sink) {
         List<M> piece = new ArrayList<>(events.size());
         int bytes = 0;
         for (StoredEvent event : events) {
             M message = encode.apply(event);
-            if (!piece.isEmpty() && bytes + message.getSerializedSize() > mostBytes) {
+            if (!piece.isEmpty() && bytes + message.getSerializedSize() > PIECE_BYTES) {
                 sink.accept(piece, false);
                 piece = new ArrayList<>();
                 bytes = 0;

@@ -49,7 +49,12 @@ public final class Service {
     }
 
     public interface Streaming<Q, A> {
-        void answer(Q request, Call call, Consumer<A> out);
+        void answer(Q request, Call call, Out<A> out);
+    }
+
+    public interface Out<A> extends Consumer<A> {
+        /** Tells the client that its call is under way. The first message does that too. */
+        void open();
     }
 
     public Service(
@@ -105,7 +110,7 @@ public final class Service {
         return Duration.ofNanos(nanos - Math.min(nanos / 10, LARGEST_DEADLINE_MARGIN.toNanos()));
     }
 
-    private final class OneRequest<Q extends Message, A> extends ServerCall.Listener<byte[]> {
+    private final class OneRequest<Q extends Message, A> extends ServerCall.Listener<byte[]> implements Out<A> {
         private final ServerCall<byte[], A> grpc;
         private final Metadata headers;
         private final Q prototype;
@@ -161,10 +166,26 @@ public final class Service {
             call.end();
         }
 
+        @Override
+        public void open() {
+            if (sentHeaders) return;
+            sentHeaders = true;
+            var metadata = new Metadata();
+            UUID history = call.history();
+            if (history != null) metadata.put(CallErrors.HISTORY, history.toString());
+            grpc.sendHeaders(metadata);
+        }
+
+        @Override
+        public void accept(A answer) {
+            open();
+            grpc.sendMessage(answer);
+        }
+
         private void serve(byte[] bytes) {
             try {
                 call.requireHistory(GrpcDoor.pinnedBy(headers));
-                body.answer(Decoder.parse(prototype, bytes, 0, bytes.length), call, this::send);
+                body.answer(Decoder.parse(prototype, bytes, 0, bytes.length), call, this);
             } catch (RuntimeException e) {
                 fail(e);
                 return;
@@ -174,23 +195,12 @@ public final class Service {
 
         private void fail(RuntimeException failure) {
             if (onFailure != null) {
-                send(onFailure.apply(failure));
+                accept(onFailure.apply(failure));
                 grpc.close(Status.OK, new Metadata());
                 return;
             }
             StatusRuntimeException status = toStatus.apply(failure);
             grpc.close(status.getStatus(), Objects.requireNonNullElseGet(status.getTrailers(), Metadata::new));
-        }
-
-        private void send(A answer) {
-            if (!sentHeaders) {
-                sentHeaders = true;
-                var metadata = new Metadata();
-                UUID history = call.history();
-                if (history != null) metadata.put(CallErrors.HISTORY, history.toString());
-                grpc.sendHeaders(metadata);
-            }
-            grpc.sendMessage(answer);
         }
     }
 

@@ -19,9 +19,6 @@ import java.util.function.Consumer;
 
 /** {@code kestrel.v1.Store}. */
 final class StoreService {
-    /** Most gRPC clients accept 4 MiB a message unless they are told otherwise. */
-    private static final int PAGE_BYTES = 1 << 20;
-
     private StoreService() {}
 
     static ServerServiceDefinition bind(Desk desk, Transport transport) {
@@ -76,7 +73,7 @@ final class StoreService {
         call.scan(
                 snapshot,
                 selection,
-                (events, truncated) -> Pieces.split(events, PAGE_BYTES, ToWire::storedEvent, (piece, last) -> {
+                (events, truncated) -> Pieces.split(events, ToWire::storedEvent, (piece, last) -> {
                     out.accept(page.setMatches(Wire.Matches.newBuilder()
                                     .addAllEvents(piece)
                                     .setCount(piece.size())
@@ -97,7 +94,7 @@ final class StoreService {
                         .setThrough(after.value())
                         .setHistory(ToWire.uuid(call.history()))
                         .build()),
-                delivery -> Pieces.split(delivery.events(), PAGE_BYTES, ToWire::storedEvent, (piece, last) -> {
+                delivery -> Pieces.split(delivery.events(), ToWire::storedEvent, (piece, last) -> {
                     long through =
                             last ? delivery.through().value() : piece.getLast().getPosition();
                     out.accept(Wire.Delivery.newBuilder()

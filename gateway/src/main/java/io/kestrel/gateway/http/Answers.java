@@ -21,10 +21,10 @@ import java.util.List;
 import java.util.Locale;
 
 /** The five answers as HTTP statuses and JSON. Every failure has an {@code error} and a {@code message}. */
-public final class Answers {
+final class Answers {
     private Answers() {}
 
-    public static void send(Response response, AppendResult answer, String key) {
+    static void send(Response response, AppendResult answer, String key) {
         response.json(statusOf(answer, response), out -> write(out, answer, key));
     }
 

@@ -20,7 +20,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the bodies of the {@code /v1} routes. {@link Limits} are checked afterwards. */
-public final class FromJson {
+final class FromJson {
     /**
      * @param several whether the body listed its selections under {@code queries}, which changes the answer's shape
      */
@@ -75,13 +75,13 @@ public final class FromJson {
         return read(in, counted, "query", "after", "before", "consistency", "atLeast");
     }
 
-    public static Query query(JsonIn in) {
+    static Query query(JsonIn in) {
         List<Query.Item> items = List.of();
         for (String _ : in.fields("items")) items = in.list(Limits.QUERY_ITEMS, FromJson::item);
         return new Query(items);
     }
 
-    public static Event event(JsonIn in) {
+    static Event event(JsonIn in) {
         String type = "";
         List<String> tags = List.of();
         Data data = null;

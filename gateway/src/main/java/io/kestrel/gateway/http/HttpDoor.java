@@ -33,6 +33,8 @@ public final class HttpDoor implements AutoCloseable {
     public static HttpDoor open(InetSocketAddress address, Transport transport, Desk desk, Administration admin) {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
         routes.addAll(AdminRoutes.all(desk.store(), admin));
+        routes.addAll(DcbRoutes.all());
+        routes.add(OpenApi.route());
         Router router = new Router(routes);
         var limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(LONGEST_URL_BYTES)

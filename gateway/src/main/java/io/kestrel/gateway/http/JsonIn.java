@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * no nesting goes deeper than the schema. Every fault becomes an {@link InvalidRequestException} that names the field.
  * A field that is {@code null} counts as absent.
  */
-public final class JsonIn {
+final class JsonIn {
     private static final int MOST_TOKENS =
             Limits.EVENTS_PER_APPEND * (Limits.TAGS_PER_EVENT + 2 * Limits.METADATA_ENTRIES + 32);
     private static final int LONGEST_ECHO = 200;
@@ -53,7 +53,7 @@ public final class JsonIn {
     }
 
     /** @param name what to call the whole document in a message */
-    public static <T> T parse(String name, byte[] json, Function<JsonIn, T> reader) {
+    static <T> T parse(String name, byte[] json, Function<JsonIn, T> reader) {
         // Given bytes, Jackson would guess at UTF-16 and let overlong UTF-8 through.
         var text = new InputStreamReader(new ByteArrayInputStream(json), StandardCharsets.UTF_8.newDecoder());
         try (JsonParser parser = FACTORY.createParser(text)) {
@@ -68,7 +68,7 @@ public final class JsonIn {
     }
 
     /** Enters an object, and yields the name of each field with the cursor on its value. Any other name is Invalid. */
-    public Iterable<String> fields(String... known) {
+    Iterable<String> fields(String... known) {
         expect(JsonToken.START_OBJECT, "an object with the fields " + String.join(", ", known));
         return () -> new Iterator<>() {
             @Override
@@ -90,7 +90,7 @@ public final class JsonIn {
         };
     }
 
-    public <T> List<T> list(int most, Function<JsonIn, T> element) {
+    <T> List<T> list(int most, Function<JsonIn, T> element) {
         expect(JsonToken.START_ARRAY, "a list, as in [...]");
         List<T> list = new ArrayList<>();
         while (advance() != JsonToken.END_ARRAY) {
@@ -100,11 +100,11 @@ public final class JsonIn {
         return list;
     }
 
-    public List<String> strings() {
+    List<String> strings() {
         return list(Limits.QUERY_NAMES, JsonIn::string);
     }
 
-    public Map<String, String> stringMap(int most) {
+    Map<String, String> stringMap(int most) {
         expect(JsonToken.START_OBJECT, "an object of strings");
         Map<String, String> map = new HashMap<>();
         while (advance() != JsonToken.END_OBJECT) {
@@ -115,7 +115,7 @@ public final class JsonIn {
         return map;
     }
 
-    public String string() {
+    String string() {
         expect(JsonToken.VALUE_STRING, "a string");
         try {
             String text = parser.getText();
@@ -126,7 +126,7 @@ public final class JsonIn {
         }
     }
 
-    public long wholeNumber() {
+    long wholeNumber() {
         String wanted = "a whole number from 0 to " + Long.MAX_VALUE;
         expect(JsonToken.VALUE_NUMBER_INT, wanted);
         try {
@@ -139,17 +139,17 @@ public final class JsonIn {
         }
     }
 
-    public Position position() {
+    Position position() {
         return Position.of(wholeNumber());
     }
 
-    public boolean flag() {
+    boolean flag() {
         if (parser.currentToken() == JsonToken.VALUE_FALSE) return false;
         expect(JsonToken.VALUE_TRUE, "true or false");
         return true;
     }
 
-    public InvalidRequestException malformed(String message) {
+    InvalidRequestException malformed(String message) {
         return InvalidRequestException.malformed(path(), message);
     }
 

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes JSON to a response as it goes, so that a body of any length needs no more than a buffer. */
-public final class JsonOut {
+final class JsonOut {
     // Always three decimals, so that timestamps sort as text too.
     private static final DateTimeFormatter TIMESTAMP = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
@@ -45,29 +45,29 @@ public final class JsonOut {
         }
     }
 
-    public JsonOut object(Runnable fields) {
+    JsonOut object(Runnable fields) {
         write(json::writeStartObject);
         fields.run();
         return write(json::writeEndObject);
     }
 
-    public JsonOut array(Runnable elements) {
+    JsonOut array(Runnable elements) {
         write(json::writeStartArray);
         elements.run();
         return write(json::writeEndArray);
     }
 
-    public JsonOut name(String name) {
+    JsonOut name(String name) {
         return write(() -> json.writeFieldName(name));
     }
 
     /** Takes null, a string, a number, a boolean, or a list or map of these. Anything else is written as its text. */
-    public JsonOut field(String name, @Nullable Object value) {
+    JsonOut field(String name, @Nullable Object value) {
         return name(name).value(value);
     }
 
     /** The fields of an event, without its position. */
-    public JsonOut eventFields(Event event) {
+    JsonOut eventFields(Event event) {
         field("type", event.type()).field("tags", event.tags());
         byte[] data = event.data().sharedArray();
         if (UnsafeByteOperations.unsafeWrap(data).isValidUtf8())

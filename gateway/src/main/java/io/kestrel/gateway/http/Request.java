@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A whole HTTP request. Its Content-Type is ignored, since {@code curl -d} calls JSON a form. */
-public final class Request {
+final class Request {
     static final String TIMEOUT = "timeoutMillis";
 
     private final HttpRequest head;
@@ -37,11 +37,11 @@ public final class Request {
         }
     }
 
-    public <T> T json(Function<JsonIn, T> reader) {
+    <T> T json(Function<JsonIn, T> reader) {
         return JsonIn.parse("body", body, reader);
     }
 
-    public <T> T jsonParameter(String name, Function<JsonIn, T> reader, T otherwise) {
+    <T> T jsonParameter(String name, Function<JsonIn, T> reader, T otherwise) {
         String raw = raw(name);
         return raw == null ? otherwise : JsonIn.parse(name, raw.getBytes(StandardCharsets.ISO_8859_1), reader);
     }

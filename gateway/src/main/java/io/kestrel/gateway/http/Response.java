@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  * The answer to one request. A short body leaves in one piece; a long one leaves in chunks, as fast as the client takes
  * them. If it fails half way the connection is closed with no last chunk, so it cannot be mistaken for whole.
  */
-public final class Response {
+final class Response {
     private static final int CHUNK_BYTES = 64 << 10;
 
     private final Channel channel;
@@ -43,11 +43,11 @@ public final class Response {
         this.onLastWrite = onLastWrite;
     }
 
-    public void json(Consumer<JsonOut> content) {
+    void json(Consumer<JsonOut> content) {
         json(HttpResponseStatus.OK, content);
     }
 
-    public void bytes(String contentType, byte[] content) {
+    void bytes(String contentType, byte[] content) {
         header("Content-Type", contentType);
         body.write(content, 0, content.length);
         finish();

@@ -1,0 +1,47 @@
+package io.kestrel.gateway.grpc;
+
+import io.grpc.ServerServiceDefinition;
+import io.grpc.health.v1.HealthCheckResponse;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.model.NodeStatus;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** {@code grpc.health.v1.Health}, for load balancers: a node is serving while it is ready, whatever service is named. */
+final class HealthService {
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
+
+    private final Supplier<NodeStatus> status;
+
+    private HealthService(Supplier<NodeStatus> status) {
+        this.status = status;
+    }
+
+    static ServerServiceDefinition bind(Desk desk) {
+        var health = new HealthService(new RecentStatus(desk.store()));
+        return new Service(HealthGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
+                .unary(HealthGrpc.getCheckMethod(), (_, _) -> health.now())
+                .streaming(HealthGrpc.getWatchMethod(), (_, call, out) -> health.watch(call, out))
+                .build();
+    }
+
+    private HealthCheckResponse now() {
+        return HealthCheckResponse.newBuilder()
+                .setStatus(status.get().ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING)
+                .build();
+    }
+
+    private void watch(Call call, Consumer<HealthCheckResponse> out) {
+        HealthCheckResponse told = null;
+        while (true) {
+            HealthCheckResponse current = now();
+            if (!current.equals(told)) out.accept(current);
+            told = current;
+            call.pause(WATCH_INTERVAL);
+        }
+    }
+}

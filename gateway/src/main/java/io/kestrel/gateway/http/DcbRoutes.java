@@ -1,0 +1,85 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.door.Call;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import io.kestrel.node.Snapshot;
+import java.util.List;
+
+/** The two routes that the DCB project's test suite calls. Its reads are fresh, and a conflict is a 200. */
+final class DcbRoutes {
+    private DcbRoutes() {}
+
+    static List<Route> all() {
+        return List.of(
+                Route.get("/dcb/read", DcbRoutes::read, "query", "options"),
+                Route.post("/dcb/append", DcbRoutes::append));
+    }
+
+    private static void read(Request request, Call call, Response response) {
+        Selection everything = Selection.events(request.jsonParameter("query", FromJson::query, Query.ALL));
+        Limits.validate(everything.query());
+        Selection selection = request.jsonParameter("options", in -> narrow(everything, in), everything);
+        Snapshot snapshot = call.snapshot(Consistency.FRESH);
+        response.json(out ->
+                out.array(() -> call.scan(snapshot, selection, (events, _) -> events.forEach(out::event))));
+    }
+
+    private static void append(Request request, Call call, Response response) {
+        long startNanos = System.nanoTime();
+        Append append = request.json(DcbRoutes::append);
+        AppendResult answer = call.settle(append);
+        boolean failed = answer instanceof AppendResult.Conflict;
+        if (!failed && !(answer instanceof AppendResult.Committed)) {
+            Answers.send(response, answer, append.key());
+            return;
+        }
+        response.json(out -> out.object(() -> {
+            out.field("appendConditionFailed", failed)
+                    .field("durationInMicroseconds", (System.nanoTime() - startNanos) / 1000);
+            if (answer instanceof AppendResult.Committed committed) out.field("position", committed.last());
+        }));
+    }
+
+    private static Selection narrow(Selection everything, JsonIn in) {
+        Selection selection = everything;
+        Position from = null;
+        for (String field : in.fields("from", "backwards", "limit")) {
+            switch (field) {
+                case "from" -> from = in.position();
+                case "limit" -> selection = selection.limit(in.wholeNumber());
+                default -> selection = in.flag() ? selection.backwards() : selection;
+            }
+        }
+        return from == null ? selection : selection.startingAt(from);
+    }
+
+    private static Append append(JsonIn in) {
+        List<Event> events = List.of();
+        Condition condition = Condition.NONE;
+        for (String field : in.fields("events", "condition")) {
+            if (field.equals("events")) events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
+            else condition = Condition.of(clause(in));
+        }
+        return Append.of(events).onlyIf(condition);
+    }
+
+    private static Clause clause(JsonIn in) {
+        Query query = null;
+        Position after = Position.START;
+        for (String field : in.fields("failIfEventsMatch", "after")) {
+            if (field.equals("after")) after = in.position();
+            else query = FromJson.query(in);
+        }
+        if (query == null) throw in.malformed("has no failIfEventsMatch; give it a query");
+        return Clause.noneAfter(query, after);
+    }
+}

@@ -1,0 +1,100 @@
+package io.kestrel.gateway.umadb;
+
+import io.kestrel.gateway.door.Call;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Keys;
+import io.kestrel.model.Position;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.protocol.FromWire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One UmaDB append as a Kestrel append. It is usually a single attempt. It is made again, with a later {@code after},
+ * only when a Conflict is over something that UmaDB would not count: a marker, or a rival's lower tracking position.
+ */
+final class UmaAppend {
+    private final Call call;
+    private final List<Event> events;
+    private final String key;
+    private final @Nullable Tracking tracking;
+    private @Nullable Clause condition;
+
+    UmaAppend(Uma.AppendRequest request, Call call) {
+        FromWire.requireKnownFields(request);
+        this.call = call;
+        this.events = request.getEventsList().stream().map(UmaWire::event).toList();
+        this.tracking = request.hasTrackingInfo()
+                ? new Tracking(
+                        request.getTrackingInfo().getSource(),
+                        request.getTrackingInfo().getPosition())
+                : null;
+        this.condition = request.hasCondition() ? UmaWire.clause(request.getCondition()) : null;
+        this.key = Objects.requireNonNullElseGet(ResendKey.of(request, events, condition), Keys::next);
+    }
+
+    /** The position of the last event, or 0 if there are none. */
+    long commit() {
+        if (events.isEmpty() && tracking == null) {
+            if (condition != null) lookPastMarkers(condition);
+            return 0;
+        }
+        while (true) {
+            switch (call.settle(attempt())) {
+                case AppendResult.Committed committed -> {
+                    return events.isEmpty() ? 0 : committed.last().value();
+                }
+                case AppendResult.Conflict conflict -> reconsider((AppendResult.BrokenClause) conflict.cause());
+                case AppendResult.Refused refused ->
+                    throw new UnavailableException(refused.reason(), refused.retryAfter());
+                case AppendResult.Unknown unknown -> throw UmaWire.unknown(unknown.reason(), key);
+                case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
+            }
+        }
+    }
+
+    private Append attempt() {
+        List<Clause> clauses = new ArrayList<>();
+        if (condition != null) clauses.add(condition);
+        if (tracking == null) return new Append(events, new Condition(clauses), key, false);
+        var view = new UmaView(call);
+        Tracking latest = view.tracked(tracking.source());
+        // What stands in the way may be this very append's earlier success, and then the store answers for the key.
+        if (latest != null
+                && !tracking.isAfter(latest)
+                && call.lookUp(key, Consistency.atLeast(view.head())).committed() == null) {
+            throw UmaWire.integrityError(
+                    "non-increasing tracking position: this source is at " + Long.toUnsignedString(latest.position()));
+        }
+        clauses.add(Clause.noneAfter(Tracking.ofSource(tracking.source()), view.head()));
+        return new Append(tracking.stamp(events), new Condition(clauses), key, false);
+    }
+
+    private void reconsider(AppendResult.BrokenClause broken) {
+        if (condition == null || broken.clause() > 0) return;
+        // Only a query for everything can match a marker.
+        if (!condition.query().matchesEverything()) throw broken(broken.position());
+        condition = lookPastMarkers(condition);
+    }
+
+    private Clause lookPastMarkers(Clause clause) {
+        var view = new UmaView(call);
+        StoredEvent match = view.first(Selection.events(clause.query()).after(clause.after()));
+        if (match != null) throw broken(match.position());
+        return Clause.noneAfter(clause.query(), view.head());
+    }
+
+    private static RuntimeException broken(Position position) {
+        return UmaWire.integrityError("the event at position " + position + " matches the append's condition");
+    }
+}

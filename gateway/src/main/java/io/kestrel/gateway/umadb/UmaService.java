@@ -1,0 +1,104 @@
+package io.kestrel.gateway.umadb;
+
+import io.grpc.ServerServiceDefinition;
+import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.grpc.Pieces;
+import io.kestrel.gateway.grpc.Service;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.FromWire;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** {@code umadb.v1.DCB}. */
+public final class UmaService {
+    private UmaService() {}
+
+    public static ServerServiceDefinition bind(Desk desk) {
+        return new Service(DCBGrpc.getServiceDescriptor(), desk, UmaWire::toStatus)
+                .unary(
+                        DCBGrpc.getAppendMethod(),
+                        (request, call) -> Uma.AppendResponse.newBuilder()
+                                .setPosition(new UmaAppend(request, call).commit())
+                                .build())
+                .unary(DCBGrpc.getHeadMethod(), (_, call) -> head(call))
+                .unary(DCBGrpc.getGetTrackingInfoMethod(), UmaService::tracked)
+                .streaming(DCBGrpc.getReadMethod(), UmaService::read)
+                .streaming(DCBGrpc.getSubscribeMethod(), UmaService::subscribe)
+                .build();
+    }
+
+    /** The last event that a client can see, so that one who waits for a subscription to reach it is not left waiting. */
+    private static Uma.OptionalPosition head(Call call) {
+        StoredEvent last = new UmaView(call).first(Selection.latest(Query.ALL));
+        var answer = Uma.OptionalPosition.newBuilder();
+        if (last != null) answer.setPosition(last.position().value());
+        return answer.build();
+    }
+
+    private static Uma.OptionalPosition tracked(Uma.TrackingRequest request, Call call) {
+        Tracking latest = new UmaView(call).tracked(request.getSource());
+        var answer = Uma.OptionalPosition.newBuilder();
+        if (latest != null) answer.setPosition(latest.position());
+        return answer.build();
+    }
+
+    private static void read(Uma.ReadRequest request, Call call, Consumer<Uma.ReadResponse> out) {
+        if (request.getSubscribe())
+            throw InvalidRequestException.malformed("subscribe", "is not supported; call Subscribe");
+        Selection selection = selection(request);
+        var view = new UmaView(call);
+        var page = Uma.ReadResponse.newBuilder();
+        if (!request.hasLimit() && view.head().isAfter(Position.START))
+            page.setHead(view.head().value());
+        long sent = view.scan(
+                selection,
+                events -> inBatches(events, request.getBatchSize(), batch -> {
+                    if (request.hasLimit()) page.setHead(batch.getLast().getPosition());
+                    out.accept(page.clearEvents().addAllEvents(batch).build());
+                }));
+        if (sent == 0) out.accept(page.build());
+    }
+
+    private static Selection selection(Uma.ReadRequest request) {
+        Selection selection = Selection.events(UmaWire.query(request.getQuery()));
+        if (request.getBackwards()) selection = selection.backwards();
+        if (request.hasStart())
+            selection = selection.startingAt(request.getStart() < 0 ? Position.END : Position.of(request.getStart()));
+        return request.hasLimit() ? selection.limit(Integer.toUnsignedLong(request.getLimit())) : selection;
+    }
+
+    private static void subscribe(Uma.SubscribeRequest request, Call call, Service.Out<Uma.SubscribeResponse> out) {
+        Query query = UmaWire.query(request.getQuery());
+        Position after = FromWire.position("after", request.getAfter());
+        // These clients may wait for a position that does not exist yet, for longer than our deadline.
+        Position head = call.snapshot(Consistency.ANY).head();
+        call.subscribe(
+                query,
+                after.isAfter(head) ? head : after,
+                out::open,
+                delivery -> inBatches(
+                        UmaView.withoutMarkers(delivery.events()).stream()
+                                .filter(stored -> stored.position().isAfter(after))
+                                .toList(),
+                        request.getBatchSize(),
+                        batch -> out.accept(Uma.SubscribeResponse.newBuilder()
+                                .addAllEvents(batch)
+                                .build())));
+    }
+
+    private static void inBatches(List<StoredEvent> events, int batchSize, Consumer<List<Uma.SequencedEvent>> sink) {
+        int most = batchSize > 0 ? Math.min(batchSize, events.size()) : events.size();
+        for (int from = 0; from < events.size(); from += most) {
+            Pieces.split(
+                    events.subList(from, Math.min(events.size(), from + most)),
+                    UmaWire::sequenced,
+                    (piece, _) -> sink.accept(piece));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.kestrel.gateway.umadb;
+
+import io.kestrel.gateway.door.Call;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.node.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The log as UmaDB's clients see it: as of one fresh head, since they can ask for no other, and without markers. */
+final class UmaView {
+    private final Call call;
+    private final Snapshot snapshot;
+
+    UmaView(Call call) {
+        this.call = call;
+        this.snapshot = call.snapshot(Consistency.FRESH);
+    }
+
+    static List<StoredEvent> withoutMarkers(List<StoredEvent> events) {
+        return events.stream().filter(stored -> !Tracking.isMarker(stored)).toList();
+    }
+
+    Position head() {
+        return snapshot.head();
+    }
+
+    /** Hands over pages, none of them empty, and returns how many events they held. */
+    long scan(Selection selection, Consumer<List<StoredEvent>> sink) {
+        var walk = new Walk(selection, sink);
+        boolean more = true;
+        while (more && walk.shown < selection.limit()) {
+            // Markers count against the store's limit but not the client's. Asking for more each time keeps a long run
+            // of them cheap.
+            more = call.scan(snapshot, walk.rest.limit(Math.max(selection.limit() - walk.shown, walk.hidden)), walk);
+        }
+        return walk.shown;
+    }
+
+    @Nullable
+    StoredEvent first(Selection selection) {
+        List<StoredEvent> found = new ArrayList<>();
+        scan(selection.limit(1), found::addAll);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    @Nullable
+    Tracking tracked(String source) {
+        Query query = Tracking.ofSource(source);
+        Limits.validate(query);
+        List<StoredEvent> latest = snapshot.select(Selection.latest(query)).events();
+        return latest.isEmpty() ? null : Tracking.on(latest.getFirst().event());
+    }
+
+    private static final class Walk implements Call.PageSink {
+        private final long limit;
+        private final Consumer<List<StoredEvent>> sink;
+        private Selection rest;
+        private long shown;
+        private long hidden;
+
+        Walk(Selection selection, Consumer<List<StoredEvent>> sink) {
+            this.limit = selection.limit();
+            this.sink = sink;
+            this.rest = selection;
+        }
+
+        @Override
+        public void accept(List<StoredEvent> events, boolean truncated) {
+            if (events.isEmpty()) return;
+            Position reached = events.getLast().position();
+            rest = rest.mode() == Selection.Mode.BACKWARDS ? rest.before(reached) : rest.after(reached);
+            List<StoredEvent> visible = withoutMarkers(events);
+            hidden += events.size() - visible.size();
+            visible = visible.subList(0, (int) Math.min(visible.size(), limit - shown));
+            shown += visible.size();
+            if (!visible.isEmpty()) sink.accept(visible);
+        }
+    }
+}

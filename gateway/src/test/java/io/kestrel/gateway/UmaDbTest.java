@@ -1,0 +1,198 @@
+package io.kestrel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.kestrel.gateway.umadb.DCBGrpc;
+import io.kestrel.gateway.umadb.Uma;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+class UmaDbTest extends DoorTest {
+    private static final Uma.Query SEAT = Uma.Query.newBuilder()
+            .addItems(Uma.Query.Item.newBuilder().addTags("seat:A1"))
+            .build();
+    private static final Uma.Query ALL = Uma.Query.getDefaultInstance();
+
+    private final DCBGrpc.DCBBlockingStub uma = DCBGrpc.newBlockingStub(connect());
+
+    @Test
+    void aResendIsRecognisedByItsUuidsAndARivalGetsAnIntegrityError() throws InvalidProtocolBufferException {
+        Uma.AppendRequest.Builder sale = unless(SEAT, 0).addEvents(sold()).addEvents(sold());
+        assertThat(append(sale)).isEqualTo(2);
+        assertThat(append(sale)).isEqualTo(2);
+
+        StatusRuntimeException rival = failure(unless(SEAT, 0).addEvents(sold()));
+        assertThat(rival.getStatus().getCode()).isEqualTo(Status.Code.FAILED_PRECONDITION);
+        byte[] details = Objects.requireNonNull(rival.getTrailers())
+                .get(Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER));
+        assertThat(Uma.ErrorResponse.parseFrom(details).getKindValue()).isEqualTo(2);
+        assertThat(failure(sale.removeEvents(1))).hasMessageStartingWith("FAILED_PRECONDITION");
+        assertThat(store.events()).hasSize(2);
+    }
+
+    @Test
+    void aRequestIsAppendedAgainOnlyWhereASecondCopyMayBeMeant() {
+        Uma.Query other = Uma.Query.newBuilder()
+                .addItems(Uma.Query.Item.newBuilder().addTags("other"))
+                .build();
+        String nil = new UUID(0, 0).toString();
+        assertCopies(1, Uma.AppendRequest.newBuilder().addEvents(sold()));
+        assertCopies(1, unless(SEAT, 1).addEvents(sold().setUuid(nil)));
+        assertCopies(2, Uma.AppendRequest.newBuilder().addEvents(sold().setUuid(nil)));
+        assertCopies(2, Uma.AppendRequest.newBuilder().addEvents(sold().clearUuid()));
+        assertCopies(2, unless(other, 0).addEvents(sold()));
+        assertThat(failure(unless(SEAT, 1).addEvents(sold().setUuid(nil).setData(ByteString.copyFromUtf8("a rival")))))
+                .hasMessageStartingWith("FAILED_PRECONDITION");
+    }
+
+    @Test
+    void startIsInclusiveAndALimitMakesTheLastEventTheHead() {
+        assertThat(uma.read(Uma.ReadRequest.getDefaultInstance()).next().hasHead())
+                .isFalse();
+        assertThat(uma.head(Uma.HeadRequest.getDefaultInstance()).hasPosition()).isFalse();
+        store.add(8, Event.of("A"));
+        assertRead(Uma.ReadRequest.newBuilder().setStart(5).setBatchSize(2), 8, 5, 6, 7, 8);
+        assertRead(Uma.ReadRequest.newBuilder().setStart(6).setBackwards(true).setLimit(4), 3, 6, 5, 4, 3);
+        assertRead(Uma.ReadRequest.newBuilder().setQuery(SEAT), 8);
+        assertThat(store.consistencies).containsOnly(Consistency.FRESH);
+    }
+
+    @Test
+    void aTrackingPositionCommitsWithItsEventsAndOnlyGrows() {
+        Uma.AppendRequest.Builder first = tracked(5).addEvents(sold());
+        append(first);
+        assertThat(failure(tracked(5).addEvents(sold()))).hasMessageContaining("non-increasing");
+        assertThat(failure(
+                        unless(SEAT, 0).mergeFrom(tracked(6).addEvents(sold()).build())))
+                .hasMessageContaining("condition");
+        assertThat(append(first)).as("a resend").isEqualTo(1);
+
+        assertThat(trackedPosition()).isEqualTo(5);
+        assertThat(uma.read(Uma.ReadRequest.getDefaultInstance()).next().getEventsList())
+                .containsExactly(Uma.SequencedEvent.newBuilder()
+                        .setPosition(1)
+                        .setEvent(first.getEvents(0))
+                        .setTrackingInfo(first.getTrackingInfo())
+                        .build());
+    }
+
+    @Test
+    void ofRivalsWithOneTrackingPositionExactlyOneCommits() {
+        try (ExecutorService rivals = Executors.newVirtualThreadPerTaskExecutor()) {
+            // Held back until all of them have read the old position.
+            for (int i = 0; i < 8; i++) rivals.submit(() -> append(tracked(1).addEvents(sold().setEventType("Held"))));
+            await("all to have read", () -> store.pagesRead.get() == 8);
+            store.release.complete(null);
+        }
+        assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
+    void theMarkersOfEmptyAppendsAreNeverSeenAndCauseNoConflict() {
+        append(Uma.AppendRequest.newBuilder().addEvents(sold()));
+        for (int position = 1; position <= 7; position++)
+            assertThat(append(tracked(position))).isZero();
+        assertThat(trackedPosition()).isEqualTo(7);
+        assertThat(uma.head(Uma.HeadRequest.getDefaultInstance()).getPosition()).isEqualTo(1);
+
+        assertThat(append(unless(ALL, 1).addEvents(sold()).addEvents(sold()))).isEqualTo(10);
+        assertThat(failure(unless(ALL, 1).addEvents(sold()))).hasMessageContaining("position 9");
+        assertRead(Uma.ReadRequest.newBuilder().setLimit(2), 9, 1, 9);
+        assertThat(uma.subscribe(Uma.SubscribeRequest.newBuilder().setAfter(1).build())
+                        .next()
+                        .getEvents(0)
+                        .getPosition())
+                .isEqualTo(9);
+    }
+
+    @Test
+    void aSubscriberMayWaitForAPositionThatDoesNotExistYet() {
+        Iterator<Uma.SubscribeResponse> batches =
+                uma.subscribe(Uma.SubscribeRequest.newBuilder().setAfter(4).build());
+        await("the subscription", () -> store.openSubscriptions.get() == 1);
+        store.add(5, Event.of("A"));
+        assertThat(batches.next().getEvents(0).getPosition()).isEqualTo(5);
+    }
+
+    @Test
+    void theNodeSettlesAnUnknownItselfAndNeverTurnsOneIntoARefusal() {
+        var unknown = new AppendResult.Unknown("the leader changed");
+        var refused = new AppendResult.Refused("no leader", Duration.ZERO);
+        store.nextAnswers.addAll(List.of(unknown, refused));
+        assertThat(append(Uma.AppendRequest.newBuilder().addEvents(sold()))).isEqualTo(1);
+
+        store.nextAnswers.add(unknown);
+        store.forcedAnswer = refused;
+        assertThat(post("/dcb/append?timeoutMillis=300", "{'events':[{'type':'A'}]}")
+                        .status())
+                .isEqualTo(504);
+    }
+
+    private static Uma.Event.Builder sold() {
+        return Uma.Event.newBuilder()
+                .setEventType("Sold")
+                .addTags("seat:A1")
+                .setUuid(UUID.randomUUID().toString())
+                .addMetadata(Uma.Event.Entry.newBuilder().setKey("by").setValue("ada"));
+    }
+
+    private static Uma.AppendRequest.Builder unless(Uma.Query query, long after) {
+        return Uma.AppendRequest.newBuilder()
+                .setCondition(Uma.AppendCondition.newBuilder()
+                        .setFailIfEventsMatch(query)
+                        .setAfter(after));
+    }
+
+    private static Uma.AppendRequest.Builder tracked(long position) {
+        return Uma.AppendRequest.newBuilder()
+                .setTrackingInfo(
+                        Uma.TrackingInfo.newBuilder().setSource("up:stream").setPosition(position));
+    }
+
+    private long trackedPosition() {
+        return uma.getTrackingInfo(
+                        Uma.TrackingRequest.newBuilder().setSource("up:stream").build())
+                .getPosition();
+    }
+
+    private long append(Uma.AppendRequest.Builder request) {
+        return uma.append(request.build()).getPosition();
+    }
+
+    private StatusRuntimeException failure(Uma.AppendRequest.Builder request) {
+        return assertThrows(StatusRuntimeException.class, () -> append(request));
+    }
+
+    private void assertCopies(int copies, Uma.AppendRequest.Builder request) {
+        long first = append(request);
+        assertThat(append(request) - first + 1).isEqualTo(copies);
+    }
+
+    private void assertRead(Uma.ReadRequest.Builder request, long head, long... positions) {
+        List<Uma.ReadResponse> pages = new ArrayList<>();
+        uma.read(request.build()).forEachRemaining(pages::add);
+        assertThat(pages.stream()
+                        .flatMap(page -> page.getEventsList().stream())
+                        .mapToLong(Uma.SequencedEvent::getPosition)
+                        .toArray())
+                .containsExactly(positions);
+        assertThat(pages.getLast().getHead()).isEqualTo(head);
+        if (request.hasBatchSize()) assertThat(pages).allMatch(page -> page.getEventsCount() <= request.getBatchSize());
+    }
+}

@@ -1,0 +1,25 @@
+# Speaking UmaDB's protocol
+
+UmaDB has clients in several languages, and serving its five calls gives Kestrel all of them. Reads and conditions map
+one to one. Two things do not.
+
+## Its clients send no key
+
+The first attempt used the first event's UUID as the key, and ignored the nil UUID. Two of the 26 tests of
+`eventsourcing-umadb` failed, in opposite directions: one appends the same UUID seven times on purpose, and one resends
+an event with the nil UUID and expects success. UmaDB compares UUIDs only after a condition has failed.
+
+| Option | Why not |
+|---|---|
+| The UUID is the key | Fails the first test. |
+| As UmaDB: on a conflict, read the matches and compare UUIDs | Tells a rival with other data that it succeeded, and leaves an unconditional append unsafe to resend after a change of leader. |
+| **A digest of the whole request is the key, where a second copy cannot be meant** | Chosen. Both tests pass, and the store's own key check does the work. |
+
+Such keys are not ordered by time, so looking up a new one cannot skip old index files. That cost is not measured.
+
+## Tracking positions commit with an append
+
+A second kind of record in the log would touch the sequencer, the log and the index for one guest protocol. The position
+rides on the events instead, and a clause on its tag keeps it growing. An append with no events needs a marker event,
+which the layer hides from reads, from `Head` and from match-all conditions. The price is a gap in the positions that
+those clients see, and a fresh read before each tracked append.
