@@ -39,6 +39,8 @@ quarter of grpc-java's.
 - **A connection may hold no more memory than it leaves free** (`door/Budget`). A fixed cap on each connection would
   be either too small for 50,000 held conflicts on one stream or, times 400, too large for the node. Over its share a
   client is refused and not stalled, since a stalled stream would also stall the pings by which it judges the node.
+- **Messages that are still arriving have a budget too** (`grpc/Intake`). gRPC gathers up to 32 MiB a stream before we
+  see any of it, so a stream tracer counts those bytes and a stream over its share is closed.
 - **Progress in server-sent events is a comment.** A named event is the tidier form, but a script that reads `data:`
   lines would take it for an event of the log.
 
@@ -50,6 +52,4 @@ quarter of grpc-java's.
 
 ## Known gaps
 
-- gRPC buffers an incoming message, of up to 32 MiB, before we see it. Those bytes are outside the budget, so many
-  streams that each send most of a huge message can exhaust a node.
 - Fairness is by connection. A client with many connections gets many shares.

@@ -51,7 +51,7 @@ public final class Gateway implements AutoCloseable {
         return http.address();
     }
 
-    /** What unanswered requests and unwritten answers hold now, out of {@link GatewayOptions#bytesInFlight()}. */
+    /** What arriving and unanswered requests and unwritten answers hold now. */
     public long bytesInFlight() {
         return desk.bytesInFlight();
     }

@@ -6,7 +6,8 @@ import java.net.InetSocketAddress;
  * Where a node listens for clients, and how much it spends on them. Port 0 picks a free one.
  *
  * @param eventLoops threads that serve all connections, of both doors
- * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused
+ * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused.
+ *     Requests that are still arriving may hold as much again.
  */
 public record GatewayOptions(InetSocketAddress grpc, InetSocketAddress http, int eventLoops, long bytesInFlight) {
     public GatewayOptions {

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -67,6 +68,8 @@ public final class Call {
         Thread worker = Thread.ofVirtual().name("kestrel-call").unstarted(() -> {
             try {
                 work.run();
+            } catch (RejectedExecutionException _) {
+                // The gateway has closed, and the connection with it.
             } finally {
                 dismiss();
             }

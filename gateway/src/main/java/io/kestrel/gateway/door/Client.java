@@ -3,7 +3,8 @@ package io.kestrel.gateway.door;
 /**
  * One connection, which is the unit of fairness.
  *
+ * @param arriving its requests that have not fully arrived
  * @param bytes its requests that are not yet answered, and its answers that are not yet written
  * @param streams its open subscriptions
  */
-public record Client(long id, Budget.Share bytes, Budget.Share streams) {}
+public record Client(long id, Budget.Share arriving, Budget.Share bytes, Budget.Share streams) {}

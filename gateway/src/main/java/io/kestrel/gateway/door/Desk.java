@@ -34,6 +34,7 @@ public final class Desk {
     private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
 
     private final EventStore store;
+    private final Budget arriving;
     private final Budget bytes;
     private final Budget streams;
     private final AtomicLong clients = new AtomicLong();
@@ -42,6 +43,7 @@ public final class Desk {
 
     public Desk(EventStore store, long bytesInFlight) {
         this.store = store;
+        this.arriving = new Budget(bytesInFlight);
         this.bytes = new Budget(bytesInFlight);
         this.streams = new Budget(Math.max(64, bytesInFlight / BYTES_PER_STREAM));
     }
@@ -51,11 +53,11 @@ public final class Desk {
     }
 
     public Client newClient() {
-        return new Client(clients.incrementAndGet(), bytes.newShare(), streams.newShare());
+        return new Client(clients.incrementAndGet(), arriving.newShare(), bytes.newShare(), streams.newShare());
     }
 
     public long bytesInFlight() {
-        return bytes.used();
+        return arriving.used() + bytes.used();
     }
 
     /** Returns what the request was charged, to be given to {@link #dismiss} once it is answered. */

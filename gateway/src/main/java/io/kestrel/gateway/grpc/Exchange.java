@@ -72,6 +72,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     Exchange open(Metadata headers) {
         call.setOnReadyThreshold(UNWRITTEN_BYTES);
+        Intake.current().onExcess(loop, () -> close(Intake.TOO_MUCH.asRuntimeException()));
         call.sendHeaders(new Metadata());
         try {
             pinned = GrpcDoor.pinnedBy(headers);
@@ -84,6 +85,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     @Override
     public void onMessage(byte[] message) {
+        if (closed) return;
         awaitingMessage = false;
         arrivalNanos = System.nanoTime();
         try {
@@ -148,10 +150,14 @@ final class Exchange extends ServerCall.Listener<byte[]> {
             outbox.releaseWritten();
             if (envelope != null) scheduleTurn();
         }
-        if (ending != null && envelope == null && inFlight == 0) {
-            closed = true;
-            call.close(ending.getStatus(), Objects.requireNonNullElseGet(ending.getTrailers(), Metadata::new));
-        }
+        if (ending != null && envelope == null && inFlight == 0) close(ending);
+    }
+
+    private void close(StatusRuntimeException how) {
+        if (closed) return;
+        outbox.flush();
+        closed = true;
+        call.close(how.getStatus(), Objects.requireNonNullElseGet(how.getTrailers(), Metadata::new));
     }
 
     private void takeRequests() {

@@ -80,6 +80,8 @@ public final class GrpcDoor implements AutoCloseable {
                                         .build();
                             }
                         })
+                        .addStreamTracerFactory(Intake.factory())
+                        .intercept(Intake.closingOnExcess(transport))
                         .addServices(services)
                         .build()
                         .start()));

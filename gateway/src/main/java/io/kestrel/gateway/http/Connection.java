@@ -52,7 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) throws IOException {
         if (last != null) return;
-        if (part instanceof HttpRequest head) arriving = new Upload(head, client.bytes());
+        if (part instanceof HttpRequest head) arriving = new Upload(head, client.arriving());
         Upload upload = arriving;
         if (upload == null) return;
         if (part.decoderResult().isFailure()) {
