@@ -49,7 +49,13 @@ quarter of grpc-java's.
 - A stream's written replies were un-charged only at the end of a turn in which it could still write. A client that
   read large answers slowly never had such a turn, and was refused for memory that had long been freed. The test of a
   stalled reader caught it; the charge is now dropped as soon as the transport has written.
+- Pages were first charged to the same budget as requests, and only once they had been read. Against a real node, 30
+  readers of megabyte events exhausted a 128 MiB heap, and with 512 MiB, 200 stuck subscribers on as many connections
+  got a small append refused. Tests with one bad client had shown neither. Pages now have their own pool
+  (`door/PagePool`), room is taken before the read, and the slowest reader is cut off when others wait.
 
 ## Known gaps
 
+- A gRPC stream that is cut off still has its last page in the transport's buffers, outside the heap and the pool, until
+  the client reads or disconnects. gRPC gives a server no way to reset a stream.
 - Fairness is by connection. A client with many connections gets many shares.

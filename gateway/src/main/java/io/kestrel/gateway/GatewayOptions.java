@@ -7,7 +7,7 @@ import java.net.InetSocketAddress;
  *
  * @param eventLoops threads that serve all connections, of both doors
  * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused.
- *     Requests that are still arriving may hold as much again.
+ *     Requests that are still arriving may hold as much again, and so may the pages of long reads and subscriptions.
  */
 public record GatewayOptions(InetSocketAddress grpc, InetSocketAddress http, int eventLoops, long bytesInFlight) {
     public GatewayOptions {

@@ -84,6 +84,22 @@ class HttpReadTest extends DoorTest {
     }
 
     @Test
+    void aCrowdOfStuckSubscribersKeepsNobodyElseOut() throws IOException {
+        store.add(30, MEGABYTE);
+        List<Socket> stuck = new ArrayList<>();
+        try {
+            for (int i = 0; i < 40; i++) stuck.add(rawHttp("GET /v1/subscribe HTTP/1.1\r\n\r\n"));
+            await(
+                    "some to be cut off",
+                    () -> store.subscriptionsOpened.get() == 40 && store.openSubscriptions.get() < 40);
+            assertThat(post("/v1/append", "{'events':[{'type':'A'}]}").status()).isEqualTo(200);
+            assertRead("{'after':30}", false, 31);
+        } finally {
+            for (Socket socket : stuck) socket.close();
+        }
+    }
+
+    @Test
     void aReadThatFailsHalfWayNeverLooksWhole() {
         store.add(4, SOLD);
         store.failAfterPages = 1;

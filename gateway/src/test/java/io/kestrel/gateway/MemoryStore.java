@@ -48,6 +48,7 @@ final class MemoryStore implements EventStore, Administration {
 
     final UUID history = UUID.randomUUID();
     final AtomicInteger openSubscriptions = new AtomicInteger();
+    final AtomicInteger subscriptionsOpened = new AtomicInteger();
     final AtomicInteger pagesRead = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
     final List<String> adminSteps = new CopyOnWriteArrayList<>();
@@ -278,15 +279,16 @@ final class MemoryStore implements EventStore, Administration {
             this.query = query;
             this.through = after;
             openSubscriptions.incrementAndGet();
+            subscriptionsOpened.incrementAndGet();
         }
 
         @Override
-        public Delivery next() {
+        public Delivery next(PageGate gate) {
             if (head().equals(through)) LockSupport.parkNanos(10_000_000);
             if (closed.get()) throw notReady();
             pagesRead.incrementAndGet();
             Position head = head();
-            Matches page = page(Selection.events(query).after(through), head);
+            Matches page = gate.read(() -> page(Selection.events(query).after(through), head));
             through = page.truncated() ? page.events().getLast().position() : head;
             return new Delivery(page.events(), through);
         }

@@ -1,15 +1,26 @@
 package io.kestrel.node;
 
 import io.kestrel.model.Delivery;
+import io.kestrel.model.Matches;
+import java.util.function.Supplier;
 
 /** History and then live events, with no seam. It reads only when asked, so a slow subscriber slows only itself. */
 public interface Subscription extends AutoCloseable {
+    /** Stands around each read of a page, but not around the waits, so that a caller can make room for the page first. */
+    interface PageGate {
+        Matches read(Supplier<Matches> page);
+    }
+
     /**
      * Blocks until events match, or for about half a second to report progress. Meant for a virtual thread.
      *
      * @throws UnavailableException if the subscription was closed or this node can no longer serve it
      */
-    Delivery next();
+    Delivery next(PageGate gate);
+
+    default Delivery next() {
+        return next(Supplier::get);
+    }
 
     /** Safe from any thread; wakes a blocked {@link #next()}. Use this and not an interrupt. */
     @Override

@@ -32,15 +32,14 @@ public final class Budget {
             return true;
         }
 
-        public boolean hasRoomFor(long amount) {
+        private boolean hasRoomFor(long amount) {
             long free = total - used.get();
             long mine = held.get();
             // The second case lets the largest legal request through a small node, one at a time.
             return mine + amount <= free - amount || (mine == 0 && free >= total / 2);
         }
 
-        /** For what exists already and cannot be turned away. */
-        public void hold(long amount) {
+        private void hold(long amount) {
             held.addAndGet(amount);
             used.addAndGet(amount);
         }

@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,7 @@ import org.jspecify.annotations.Nullable;
  * files.
  */
 public final class Call {
-    private static final long RECHECK_NANOS = 20_000_000;
-    private static final int EVENT_OVERHEAD_BYTES = 128;
+    private static final long RESEND_NANOS = 20_000_000;
 
     private final Desk desk;
     private final Client client;
@@ -49,6 +49,7 @@ public final class Call {
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final AtomicLong admission = new AtomicLong();
     private volatile @Nullable Thread thread;
+    private volatile boolean cutOff;
 
     /** Takes each page of a long read. Only the last can be {@code truncated}, by the limit of the selection. */
     public interface PageSink {
@@ -118,8 +119,8 @@ public final class Call {
      */
     public AppendResult settle(Append append) {
         AppendResult answer = append(append);
-        while (isOpen(answer) && !ended.isDone() && caller.nanosLeft() > 2 * RECHECK_NANOS) {
-            LockSupport.parkNanos(this, RECHECK_NANOS);
+        while (isOpen(answer) && !ended.isDone() && caller.nanosLeft() > 2 * RESEND_NANOS) {
+            LockSupport.parkNanos(this, RESEND_NANOS);
             AppendResult again = commit(Group.of(append)).getFirst();
             if (!(again instanceof AppendResult.Refused)) answer = again;
         }
@@ -130,7 +131,7 @@ public final class Call {
         Limits.validate(read);
         ReadResult result = desk.store().read(read, caller).join();
         long bytes = result.matches().stream()
-                .mapToLong(matches -> sizeOf(matches.events()))
+                .mapToLong(matches -> PagePool.sizeOf(matches.events()))
                 .sum();
         if (bytes > Desk.SMALL_ANSWER_BYTES) {
             dismiss();
@@ -151,15 +152,24 @@ public final class Call {
 
     /** Hands over all of a selection's events, however many. Returns whether its limit cut it short. */
     public boolean scan(Snapshot snapshot, Selection selection, PageSink sink) {
+        try (PagePool.Slot slot = openSlot()) {
+            return scan(wanted -> slot.read(() -> snapshot.select(wanted)), selection, (events, truncated) -> {
+                sink.accept(events, truncated);
+                awaitWritable();
+                slot.sent();
+            });
+        }
+    }
+
+    private static boolean scan(Function<Selection, Matches> pages, Selection selection, PageSink sink) {
         Selection rest = selection;
         while (true) {
-            awaitRoom();
-            Matches page = snapshot.select(rest);
+            Matches page = pages.apply(rest);
             List<StoredEvent> events = page.events();
             long left = rest.limit() - events.size();
             boolean last = !page.truncated() || left == 0;
             check(last || !events.isEmpty(), "an empty page claims that more events match");
-            send(events, () -> sink.accept(events, last && page.truncated()));
+            sink.accept(events, last && page.truncated());
             if (last) return page.truncated();
             Position reached = events.getLast().position();
             rest = (rest.mode() == Selection.Mode.BACKWARDS ? rest.before(reached) : rest.after(reached)).limit(left);
@@ -170,19 +180,19 @@ public final class Call {
     public void subscribe(Query query, Position after, Runnable onOpen, Consumer<Delivery> sink) {
         Limits.validate(query);
         if (!client.streams().tryHold(1)) throw Desk.overloaded();
+        ended.thenRun(() -> client.streams().release(1));
         try (Subscription subscription =
-                desk.store().subscribe(query, after, caller).join()) {
+                        desk.store().subscribe(query, after, caller).join();
+                PagePool.Slot slot = openSlot()) {
             // It is never answered, so a shutdown must not wait for it.
             dismiss();
             ended.thenRun(subscription::close);
             onOpen.run();
             while (true) {
-                awaitRoom();
-                Delivery delivery = subscription.next();
-                send(delivery.events(), () -> sink.accept(delivery));
+                sink.accept(subscription.next(slot));
+                awaitWritable();
+                slot.sent();
             }
-        } finally {
-            client.streams().release(1);
         }
     }
 
@@ -207,29 +217,19 @@ public final class Call {
                 .join();
     }
 
-    private void send(List<StoredEvent> events, Runnable write) {
-        long bytes = sizeOf(events);
-        client.bytes().hold(bytes);
-        try {
-            write.run();
-            awaitWritable();
-        } finally {
-            client.bytes().release(bytes);
-        }
-    }
-
-    /** Many stuck readers must not hold a page each, so the next page waits while the connection is over its share. */
-    private void awaitRoom() {
-        requireOpen();
-        while (!client.bytes().hasRoomFor(0)) {
-            // Otherwise calls that all wait here could be waiting for each other's charge.
-            dismiss();
-            LockSupport.parkNanos(this, RECHECK_NANOS);
-            requireOpen();
-        }
+    private PagePool.Slot openSlot() {
+        return desk.pages().open(this::requireOpen, () -> {
+            cutOff = true;
+            wake();
+        });
     }
 
     private void requireOpen() {
+        if (cutOff) {
+            throw new UnavailableException(
+                    "this reader fell behind while the node was short of memory; resume after the last position received",
+                    Duration.ofSeconds(1));
+        }
         if (ended.isDone()) throw new UnavailableException("the call was cancelled", Duration.ZERO);
     }
 
@@ -240,11 +240,5 @@ public final class Call {
 
     private static boolean isOpen(AppendResult answer) {
         return answer instanceof AppendResult.Refused || answer instanceof AppendResult.Unknown;
-    }
-
-    private static long sizeOf(List<StoredEvent> events) {
-        long bytes = 0;
-        for (StoredEvent stored : events) bytes += stored.event().data().size() + EVENT_OVERHEAD_BYTES;
-        return bytes;
     }
 }

@@ -37,6 +37,7 @@ public final class Desk {
     private final Budget arriving;
     private final Budget bytes;
     private final Budget streams;
+    private final PagePool pages;
     private final AtomicLong clients = new AtomicLong();
     private final AtomicInteger unanswered = new AtomicInteger();
     private volatile boolean closing;
@@ -45,11 +46,16 @@ public final class Desk {
         this.store = store;
         this.arriving = new Budget(bytesInFlight);
         this.bytes = new Budget(bytesInFlight);
+        this.pages = new PagePool(bytesInFlight);
         this.streams = new Budget(Math.max(64, bytesInFlight / BYTES_PER_STREAM));
     }
 
     public EventStore store() {
         return store;
+    }
+
+    PagePool pages() {
+        return pages;
     }
 
     public Client newClient() {

@@ -90,7 +90,7 @@ final class FromJson {
         for (String field : in.fields("type", "tags", "data", "dataBase64", "id", "metadata")) {
             switch (field) {
                 case "type" -> type = in.string();
-                case "tags" -> tags = in.strings();
+                case "tags" -> tags = in.list(Limits.TAGS_PER_EVENT, JsonIn::string);
                 case "id" -> id = uuid(in);
                 case "metadata" -> metadata = in.stringMap(Limits.METADATA_ENTRIES);
                 default -> {

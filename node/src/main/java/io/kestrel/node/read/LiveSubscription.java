@@ -37,7 +37,7 @@ final class LiveSubscription implements Subscription {
     }
 
     @Override
-    public Delivery next() {
+    public Delivery next(PageGate gate) {
         long progressDueNanos = System.nanoTime() + PROGRESS_NANOS;
         while (true) {
             if (caughtUp) awaitMatch(progressDueNanos);
@@ -45,7 +45,8 @@ final class LiveSubscription implements Subscription {
 
             Position after = Position.of(through.get());
             Snapshot snapshot = hub.snapshot();
-            Matches page = snapshot.select(Selection.events(query).after(after));
+            Matches page =
+                    gate.read(() -> snapshot.select(Selection.events(query).after(after)));
             caughtUp = !page.truncated();
             Position reached =
                     caughtUp ? snapshot.head() : page.events().getLast().position();
