@@ -12,3 +12,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A record header with a good checksum and an absurd length made a read allocate 2 GB. Lengths are checked against the file. `DecoderFuzzTest`
 - When a Conflict's missed events were cut short, they had holes: each clause was limited by itself and the results merged, so a client that read on from the last one skipped events. The list now ends where the first clause was cut. `ShortTortureTest`, check `MISSED_EVENTS_ARE_RIGHT`
 - After a power loss, hundreds of offsets files were reported as damaged and rebuilt, because they were never synced. The log's own thread now syncs them. `SickDiskTest.aPowerLossLeavesNoOldSidecarToRebuild`
+- HTTP appends were answered up to 5 s past their deadline on a small node that had just rejoined, because they queued for a virtual thread behind long reads. They now stay on the event loop. `HttpAppendTest.appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread`

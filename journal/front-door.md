@@ -27,8 +27,8 @@ quarter of grpc-java's.
 
 ## Choices since, by argument and not by measurement
 
-- **One asynchronous path.** `Exchange` runs on the event loop, and the node's threads only queue a finished ticket.
-  Everything else runs as plain blocking code on a virtual thread (`door/Call`). That costs two more hand-offs a call,
+- **Few asynchronous paths.** `Exchange` runs on the event loop, and the node's threads only queue a finished ticket.
+  So do HTTP appends. Everything else runs as plain blocking code on a virtual thread (`door/Call`). That costs two more hand-offs a call,
   and spares us a callback version of paging and backpressure for each door.
 - **Requests are parsed one by one** (`grpc/Envelope`). Protobuf rejects a whole message for one string of bad UTF-8,
   which would have made innocent neighbours Unknown.
@@ -44,6 +44,14 @@ quarter of grpc-java's.
 - **Progress in server-sent events is a comment.** A named event is the tidier form, but a script that reads `data:`
   lines would take it for an event of the log.
 
+## Checked
+
+- In a rough profile of the leader at 36,000 appends/s on a crowded machine, about a third of the event loops' samples
+  were in `epoll_wait`, `writev` and `recv`, a fifth in the node's own resolve step, and a tenth in parsing protobuf.
+  A hand-written decoder would therefore gain little, and we kept the generated one.
+- The suite mutates requests from a fixed seed. Jazzer 0.30 was also run once, for 90 s on each decoder (2.7M JSON and
+  6.2M protobuf inputs), and found nothing.
+
 ## What went wrong
 
 - A stream's written replies were un-charged only at the end of a turn in which it could still write. A client that
@@ -53,6 +61,9 @@ quarter of grpc-java's.
   readers of megabyte events exhausted a 128 MiB heap, and with 512 MiB, 200 stuck subscribers on as many connections
   got a small append refused. Tests with one bad client had shown neither. Pages now have their own pool
   (`door/PagePool`), room is taken before the read, and the slowest reader is cut off when others wait.
+- HTTP appends first ran on virtual threads too. The fault run saw them answered up to 5 s past their deadline on a
+  2-core node that had just rejoined. Virtual threads are not preempted, so subscribers that are catching up can hold
+  every carrier. Appends and status now stay on the event loop, and page reads leave one carrier free.
 
 ## Known gaps
 

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class HttpAppendTest extends DoorTest {
@@ -34,6 +37,29 @@ class HttpAppendTest extends DoorTest {
         assertThat(append(SALE.replace("17", "19").replace("'after':0", "'after':99"))
                         .status())
                 .isEqualTo(422);
+    }
+
+    @Test
+    void appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread() {
+        int carriers = Runtime.getRuntime().availableProcessors();
+        var busy = new AtomicInteger();
+        var done = new AtomicBoolean();
+        try {
+            for (int i = 0; i < carriers; i++) {
+                Thread.startVirtualThread(() -> {
+                    busy.incrementAndGet();
+                    while (!done.get()) Thread.onSpinWait();
+                });
+            }
+            await("every carrier to be taken", () -> busy.get() == carriers);
+            Duration patience = Duration.ofSeconds(30);
+            var sale = HttpRequest.BodyPublishers.ofString(SALE.replace('\'', '"'));
+            assertThat(send(request("/v1/append").timeout(patience).POST(sale)).status())
+                    .isEqualTo(200);
+            assertThat(send(request("/v1/status").timeout(patience)).status()).isEqualTo(200);
+        } finally {
+            done.set(true);
+        }
     }
 
     @Test

@@ -33,7 +33,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call, served in blocking style on a virtual thread of its own. Every call but the Exchange stream works this way.
+ * One call of any kind but Exchange. Most are served in blocking style, on a virtual thread of their own.
  *
  * <p>It draws a page from the store only once the last one has left, so a slow reader holds one page and slows only
  * itself. The thread is woken and cancelled through this class and never interrupted, since that would close the log's
@@ -71,8 +71,6 @@ public final class Call {
                 work.run();
             } catch (RejectedExecutionException _) {
                 // The gateway has closed, and the connection with it.
-            } finally {
-                dismiss();
             }
         });
         thread = worker;
@@ -82,6 +80,7 @@ public final class Call {
     /** Charges the request to its connection until it is answered. To be called before {@link #start}. */
     public void admit(int requestBytes) {
         admission.set(desk.admit(client, requestBytes));
+        ended.thenRun(this::dismiss);
     }
 
     /** The connection can take more. */
@@ -104,11 +103,16 @@ public final class Call {
     }
 
     public AppendResult append(Append append) {
-        Limits.validate(append);
-        return commit(Group.of(append)).getFirst();
+        return submit(append).join();
     }
 
-    public List<AppendResult> append(Group group) {
+    /** Does not block. The future never fails, and completes on one of the node's threads. */
+    public CompletableFuture<AppendResult> submit(Append append) {
+        Limits.validate(append);
+        return commit(Group.of(append)).thenApply(List::getFirst);
+    }
+
+    public CompletableFuture<List<AppendResult>> submit(Group group) {
         Limits.validate(group);
         return commit(group);
     }
@@ -121,7 +125,7 @@ public final class Call {
         AppendResult answer = append(append);
         while (isOpen(answer) && !ended.isDone() && caller.nanosLeft() > 2 * RESEND_NANOS) {
             LockSupport.parkNanos(this, RESEND_NANOS);
-            AppendResult again = commit(Group.of(append)).getFirst();
+            AppendResult again = append(append);
             if (!(again instanceof AppendResult.Refused)) answer = again;
         }
         return answer;
@@ -211,10 +215,8 @@ public final class Call {
         requireOpen();
     }
 
-    private List<AppendResult> commit(Group group) {
-        return desk.append(group, caller)
-                .exceptionally(failure -> group.answerAll(Desk.unknownAfter(failure)))
-                .join();
+    private CompletableFuture<List<AppendResult>> commit(Group group) {
+        return desk.append(group, caller).exceptionally(failure -> group.answerAll(Desk.unknownAfter(failure)));
     }
 
     private PagePool.Slot openSlot() {

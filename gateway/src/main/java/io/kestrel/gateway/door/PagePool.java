@@ -28,6 +28,10 @@ final class PagePool {
     private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Semaphore freeKib;
+    /** Reading a page never gives up its carrier thread, so one carrier is kept free for the calls that are brief. */
+    private final Semaphore readers =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() - 1), true);
+
     private final Set<Slot> slots = ConcurrentHashMap.newKeySet();
 
     PagePool(long bytes) {
@@ -56,6 +60,20 @@ final class PagePool {
         } catch (InterruptedException e) {
             throw new IllegalStateException("calls are never interrupted", e);
         }
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Yielding is how a virtual thread gives up its carrier.
+    private Matches inTurn(Supplier<Matches> page) {
+        Matches matches;
+        readers.acquireUninterruptibly();
+        try {
+            matches = page.get();
+        } finally {
+            readers.release();
+        }
+        // A reader far behind, with a fast client, would otherwise never wait for anything.
+        if (matches.truncated()) Thread.yield();
+        return matches;
     }
 
     private void cutOffTheSlowest() {
@@ -94,7 +112,7 @@ final class PagePool {
                 cutOffTheSlowest();
             }
             try {
-                Matches matches = page.get();
+                Matches matches = inTurn(page);
                 heldKib = (int) Math.min(LARGEST_PAGE_KIB, sizeOf(matches.events()) >> 10);
                 readAtNanos = System.nanoTime();
                 sending = heldKib > 0;

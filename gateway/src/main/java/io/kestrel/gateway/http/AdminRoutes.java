@@ -22,7 +22,8 @@ final class AdminRoutes {
 
     static List<Route> all(EventStore store, Administration admin) {
         return List.of(
-                Route.get(STATUS, (_, _, response) -> status(store.status(), response)),
+                Route.get(STATUS, (_, _, response) -> status(store.status(), response))
+                        .nonBlocking(),
                 Route.post("/v1/admin/init", (request, _, response) -> {
                     arguments(request);
                     UUID history = DeclinedException.await(admin.found());

@@ -114,9 +114,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             Call started = new Call(desk, client, request.timeout(), channel::isWritable);
             // An operator needs the status most when the node is overloaded.
             if (!request.path().equals(AdminRoutes.STATUS)) started.admit(request.bodyBytes());
-            response.paceBy(started);
             call = started;
-            started.start(() -> router.serve(request, started, response));
+            router.dispatch(request, started, response);
         } catch (InvalidRequestException | UnavailableException e) {
             Answers.sendFailure(response, e);
         }

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -88,6 +89,11 @@ final class Response {
 
     void header(String name, Object value) {
         headers.set(name, value);
+    }
+
+    /** Moves from the node's threads, which must do no encoding, to the connection's. */
+    <T> void when(CompletableFuture<T> outcome, Consumer<T> answer) {
+        outcome.thenAcceptAsync(answer, channel.eventLoop());
     }
 
     void paceBy(Call call) {

@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route, and runs it or says why not. */
 final class Router {
     private static final String HISTORY = "Kestrel-History";
+    /** Parsing more would hold up the event loop's other connections. */
+    private static final int LARGEST_INLINE_BODY_BYTES = 64 << 10;
 
     private final Map<String, Route> routes = new TreeMap<>();
 
@@ -19,11 +22,19 @@ final class Router {
         for (Route route : list) routes.put(route.path(), route);
     }
 
-    void serve(Request request, Call call, Response response) {
+    void dispatch(Request request, Call call, Response response) {
+        Route route = routes.get(request.path());
+        boolean blocks = route != null && route.blocks();
+        if (blocks) response.paceBy(call);
+        if (blocks || request.bodyBytes() > LARGEST_INLINE_BODY_BYTES)
+            call.start(() -> serve(route, request, call, response));
+        else serve(route, request, call, response);
+    }
+
+    private void serve(@Nullable Route route, Request request, Call call, Response response) {
         try {
             UUID history = call.history();
             if (history != null) response.header(HISTORY, history);
-            Route route = routes.get(request.path());
             if (route == null) {
                 Answers.sendError(
                         response,

@@ -20,8 +20,8 @@ final class StoreRoutes {
 
     static List<Route> all() {
         return List.of(
-                Route.post("/v1/append", StoreRoutes::append),
-                Route.post("/v1/group", StoreRoutes::group),
+                Route.post("/v1/append", StoreRoutes::append).nonBlocking(),
+                Route.post("/v1/group", StoreRoutes::group).nonBlocking(),
                 Route.post("/v1/read", (request, call, response) -> read(request.json(FromJson::read), call, response)),
                 Route.post(
                         "/v1/count", (request, call, response) -> read(request.json(FromJson::count), call, response)),
@@ -31,12 +31,12 @@ final class StoreRoutes {
 
     private static void append(Request request, Call call, Response response) {
         Append append = request.json(FromJson::append);
-        Answers.send(response, call.append(append), append.key());
+        response.when(call.submit(append), answer -> Answers.send(response, answer, append.key()));
     }
 
     private static void group(Request request, Call call, Response response) {
         Group group = request.json(FromJson::group);
-        Answers.send(response, group, call.append(group));
+        response.when(call.submit(group), answers -> Answers.send(response, group, answers));
     }
 
     private static void read(FromJson.ReadRequest read, Call call, Response response) {
