@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.ToWire;
@@ -57,6 +59,19 @@ class AppendTest {
         assertThat(cluster.received(Wire.Request::hasAppend))
                 .map(Wire.Request::getAppend)
                 .containsExactly(ToWire.append(SALE), ToWire.append(SALE));
+    }
+
+    @Test
+    void aCallIsRefusedOnlyIfEveryAttemptWas() {
+        Wire.Reply refused =
+                Wire.Reply.newBuilder().setRefused(ToWire.refused(BUSY)).build();
+        Wire.Reply unknown = Wire.Reply.newBuilder()
+                .setAppend(ToWire.appendResult(new Unknown("lost the lead")))
+                .build();
+
+        assertThat(giveUpAfter(2, refused, refused)).isEqualTo(BUSY);
+        assertThat(giveUpAfter(2, unknown, refused)).isInstanceOf(Unknown.class);
+        assertThat(giveUpAfter(2, refused)).isInstanceOf(Unknown.class);
     }
 
     @Test
@@ -215,5 +230,13 @@ class AppendTest {
         assertThat(handle.append(SALE, FakeCluster.PATIENCE).join()).isInstanceOf(Unknown.class);
         assertThat(handle.append(SALE, FakeCluster.PATIENCE).join()).isInstanceOf(Refused.class);
         assertThat(cluster.requests).hasSize(2);
+    }
+
+    private static AppendResult giveUpAfter(int attempts, Wire.Reply... replies) {
+        AppendCall call = new AppendCall(Group.of(SALE), 0);
+        for (int i = 0; i < attempts; i++) call.sent();
+        for (Wire.Reply reply : replies) assertThat(call.interpret(reply)).isNull();
+        call.giveUp();
+        return call.answer.join().get(0);
     }
 }

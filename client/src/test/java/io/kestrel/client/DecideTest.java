@@ -114,6 +114,32 @@ class DecideTest {
     }
 
     @Test
+    void aFactThatAnEarlierMemberChangesWithoutReadingIsStillGuarded() {
+        Fact<Boolean> closed = Fact.exists(Query.ofTypes("Closed"));
+        Fact<Long> issued = Fact.count(Query.ofTypes("Invoice"));
+        Decision<String> blind = Decision.given(closed).then(facts -> Verdict.append(invoice(0)));
+        Decision<String> counting =
+                Decision.given(closed, issued).then(facts -> Verdict.append(invoice(facts.get(issued))));
+        beforeNextAppend(() -> cluster.log.add(invoice(0)));
+
+        together(client, List.of(blind, counting));
+
+        assertThat(cluster.log.events()).containsExactly(invoice(0), invoice(0), invoice(2));
+    }
+
+    @Test
+    void membersOfAGroupFillALimitWithoutConflictingWithEachOther() {
+        Decision<String> buyer = nextInvoice().within(Limit.atMost(5, Query.ofTypes("Invoice")), "enough");
+
+        var outcomes = together(client, Collections.nCopies(8, buyer));
+
+        assertThat(outcomes)
+                .allMatch(outcome -> outcome.conflicts() == 0)
+                .filteredOn(Accepted.class::isInstance)
+                .hasSize(5);
+    }
+
+    @Test
     void aNoThatRestsOnAnEarlierMemberWaitsToSeeWhetherThatOneCommits() {
         // The first takes the last use, on a fresh read, but loses its seat. The second must then get that use.
         Limit lastOne = Limit.atMost(1, Query.typeAndTags("Sold", "fan:ada")).withPlainCondition();
