@@ -13,3 +13,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - When a Conflict's missed events were cut short, they had holes: each clause was limited by itself and the results merged, so a client that read on from the last one skipped events. The list now ends where the first clause was cut. `ShortTortureTest`, check `MISSED_EVENTS_ARE_RIGHT`
 - After a power loss, hundreds of offsets files were reported as damaged and rebuilt, because they were never synced. The log's own thread now syncs them. `SickDiskTest.aPowerLossLeavesNoOldSidecarToRebuild`
 - HTTP appends were answered up to 5 s past their deadline on a small node that had just rejoined, because they queued for a virtual thread behind long reads. They now stay on the event loop. `HttpAppendTest.appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread`
+- A sync that failed on the log's own thread was only logged, and the node went on. It now stops the node. `SickDiskTest.aSyncThatFailsInTheBackgroundIsFatalToo`

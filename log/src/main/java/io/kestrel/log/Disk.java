@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -64,7 +65,9 @@ public final class Disk {
         try {
             sync.run();
         } catch (IOException e) {
-            throw new IOException("a sync failed", e);
+            var failed = new SyncFailedException("a sync failed");
+            failed.initCause(e);
+            throw failed;
         }
     }
 

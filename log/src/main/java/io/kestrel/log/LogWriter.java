@@ -29,7 +29,7 @@ final class LogWriter implements Closeable {
     private volatile long busySinceNanos = IDLE;
     private volatile boolean closing;
     private final AtomicBoolean tailWasRepaired = new AtomicBoolean();
-    private @Nullable IOException failure;
+    private volatile @Nullable IOException failure;
 
     LogWriter(Catalog catalog, LogReader reader, LogOptions options, SyncMark mark, Room room, long endOffset)
             throws IOException {
@@ -72,6 +72,10 @@ final class LogWriter implements Closeable {
     /** The repair may have made a new file, if the old one had been deleted. */
     void reopenTail() {
         tailWasRepaired.set(true);
+    }
+
+    void refuseFurtherWrites(IOException cause) {
+        failure = cause;
     }
 
     long pendingNanos() {

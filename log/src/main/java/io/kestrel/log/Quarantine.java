@@ -44,10 +44,10 @@ public final class Quarantine {
                     Disk.read(source, at, part, 0);
                     Disk.write(target, at - from, part);
                 }
-                target.force(true);
+                Disk.syncOnce(() -> target.force(true));
             }
         }
-        Disk.syncDirectory(folder);
+        Disk.syncOnce(() -> Disk.syncDirectory(folder));
     }
 
     private Path unusedName(String name) throws IOException {

@@ -31,7 +31,7 @@ final class Room {
 
     synchronized void check() throws IOException {
         long needed = options.minFreeBytes() + (hasRoom ? 0 : options.reserveBytes());
-        if (Files.getFileStore(directory).getUsableSpace() < needed || !holdReserve()) {
+        if (usableBytes() < needed || !holdReserve()) {
             ranOut();
         } else if (!hasRoom) {
             hasRoom = true;
@@ -48,6 +48,16 @@ final class Room {
     synchronized void releaseReserve() throws IOException {
         reserved = false;
         Files.deleteIfExists(reserve);
+    }
+
+    /** Where the system cannot tell, a full disk still shows when a write meets it. */
+    private long usableBytes() {
+        try {
+            return Files.getFileStore(directory).getUsableSpace();
+        } catch (IOException e) {
+            LOG.debug("Cannot tell how much room {} has", directory, e);
+            return Long.MAX_VALUE;
+        }
     }
 
     private boolean holdReserve() throws IOException {

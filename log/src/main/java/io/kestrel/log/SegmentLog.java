@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ public final class SegmentLog implements AutoCloseable {
     private final Room room;
     private final SyncMark mark;
     private final CountDownLatch closed = new CountDownLatch(1);
+    private final CompletableFuture<Throwable> backgroundFailure = new CompletableFuture<>();
     private final Thread upkeep;
     private volatile Recovery recovery;
 
@@ -152,6 +155,11 @@ public final class SegmentLog implements AutoCloseable {
         return repair;
     }
 
+    /** Completes if a write or sync on the log's own thread fails. That is as fatal as a failed append. */
+    public CompletionStage<Throwable> backgroundFailure() {
+        return backgroundFailure;
+    }
+
     /** False while the disk is full or nearly so. Cheap enough to ask for every append. */
     public boolean hasRoom() {
         return room.hasRoom();
@@ -177,20 +185,22 @@ public final class SegmentLog implements AutoCloseable {
 
     /** What the log's own thread does a few times a second. */
     void keepUp() throws IOException {
-        room.check();
-        mark.settle();
-        catalog.syncSidecars();
+        try {
+            room.check();
+            mark.settle();
+            catalog.syncSidecars();
+        } catch (IOException e) {
+            writer.refuseFurtherWrites(e);
+            backgroundFailure.complete(new UncheckedIOException("cannot write the log in " + catalog.directory, e));
+            throw e;
+        }
     }
 
     private void keepUpUntilClosed() {
         try {
-            while (!closed.await(UPKEEP_MILLIS, TimeUnit.MILLISECONDS)) {
-                try {
-                    keepUp();
-                } catch (IOException e) {
-                    LOG.warn("Cannot look after the log in {}: {}", catalog.directory, e.toString());
-                }
-            }
+            while (!closed.await(UPKEEP_MILLIS, TimeUnit.MILLISECONDS)) keepUp();
+        } catch (IOException e) {
+            LOG.error("The log in {} takes no more writes: {}", catalog.directory, e.toString());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

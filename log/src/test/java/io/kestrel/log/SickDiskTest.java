@@ -86,6 +86,29 @@ class SickDiskTest {
     }
 
     @Test
+    void aPowerLossLeavesNoOldSidecarToRebuild() throws IOException {
+        var log = SegmentLog.openUnwatched(directory, OPTIONS);
+        log.append(expected.grow(200));
+        log.keepUp();
+        disk.losePower();
+        try (var restarted = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            expected.assertHeldBy(restarted);
+            assertThat(restarted.repair().rebuiltSidecars()).isZero();
+        }
+    }
+
+    @Test
+    void aSyncThatFailsInTheBackgroundIsFatalToo() {
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            log.append(expected.grow(1));
+            disk.failNextSync();
+            assertThatThrownBy(log::keepUp).isInstanceOf(IOException.class);
+            assertThat(log.backgroundFailure().toCompletableFuture()).isCompleted();
+            assertThatThrownBy(() -> log.append(expected.grow(1))).hasMessageContaining("an earlier write");
+        }
+    }
+
+    @Test
     void oneOldEventIsReadWithoutItsBatch() {
         var append = EncodedAppend.of(
                 "key", Collections.nCopies(1000, Event.of("Sold", "seat:1").withData("x".repeat(300))));

@@ -63,6 +63,7 @@ final class Replica implements AutoCloseable {
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
         Consensus.checkFolder(config.consensus(), network);
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
+        log.backgroundFailure().thenAccept(config.onFatal());
         log.setAsideAfter(keepThroughIndex);
         healing = own(new Healing(config, log, network, incidents, remedy));
         consensus = own(healing.onceReadable(() -> ordering.open(config.consensus(), log, network, config.onFatal())));

@@ -14,6 +14,7 @@ import io.kestrel.node.NodeConfig;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
+import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -169,6 +170,9 @@ public final class Healing implements AutoCloseable {
                     problems);
         } catch (CancellationException stopped) {
             throw Unavailable.stopping();
+        } catch (UncheckedIOException failure) {
+            stopIfASyncFailed(failure);
+            throw failure;
         }
     }
 
@@ -179,11 +183,16 @@ public final class Healing implements AutoCloseable {
         } catch (CancellationException stopped) {
             return Loop.UNTIL_SIGNALLED;
         } catch (UncheckedIOException failure) {
+            stopIfASyncFailed(failure);
             incidents.report(
                     "The scrubber cannot read or mend a file. Check this node's disk, and replace it if this goes on: "
                             + failure.getCause());
         }
         return pace.rest().toNanos();
+    }
+
+    private void stopIfASyncFailed(UncheckedIOException failure) {
+        if (failure.getCause() instanceof SyncFailedException) config.onFatal().accept(failure);
     }
 
     /** Before consensus has started, nothing may be given up. */
