@@ -105,12 +105,6 @@ public interface Consensus extends AutoCloseable {
     /** The operator's word that this node's disk holds everything it ever acknowledged. */
     CompletableFuture<Void> vouch();
 
-    /**
-     * Closes this, and records on disk that the node is about to lose entries that it may have acknowledged. Then cut the
-     * log, and open another. Blocks.
-     */
-    void admitDataLoss();
-
     /** Checks this module's files, rewrites any that have been damaged since the start, and says which. Blocks. */
     default List<String> mendFiles() {
         return List.of();

@@ -49,6 +49,7 @@ final class Founding {
     private final UUID proposal = UUID.randomUUID();
 
     private boolean pledgedSinceBoot;
+    private boolean takenUp;
 
     Founding(Context context, DataFolder folder, SegmentLog log, Runnable onHistory) {
         this.context = context;
@@ -99,7 +100,15 @@ final class Founding {
 
     /** Blocks. */
     synchronized void takeUp(UUID history, Map<String, String> founders) {
-        if (folder.history() != null || context.self().isStopped()) return;
+        if (takenUp || context.self().isStopped()) return;
+        // A full disk can stop this between the two files, and then it runs again.
+        if (folder.history() == null) saveHistory(history, founders);
+        folder.saveVote(folder.bootVote());
+        takenUp = true;
+        onHistory.run();
+    }
+
+    private void saveHistory(UUID history, Map<String, String> founders) {
         Identity known = folder.identity();
         if (known != null && known.history().equals(history)) {
             folder.saveIdentity(known.withStage(Stage.FOUNDER));
@@ -110,8 +119,6 @@ final class Founding {
             folder.saveIdentity(
                     new Identity(context.network().cluster(), context.id(), Stage.JOINED, history, founders, true));
         }
-        folder.saveVote(folder.bootVote());
-        onHistory.run();
     }
 
     private void ask(String voter, Step step) {

@@ -1,6 +1,5 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.LogPoint;
@@ -9,13 +8,11 @@ import io.kestrel.consensus.raft.Services;
 import io.kestrel.consensus.raft.Surroundings;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Credentials;
-import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.DamagedLogException;
 import io.kestrel.log.SegmentLog;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Supervisor implements Surroundings {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
-    private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
     private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
 
@@ -45,9 +40,9 @@ final class Supervisor implements Surroundings {
     private final Consumer<Throwable> onFatal;
     private final Canvass canvass;
     private final Founding founding;
-    private final Elector elector;
     private final Chore files;
-    private final Chore standing;
+    private final Search search;
+    private final Bookkeeper bookkeeper;
     private final Thread thread;
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable Listener listener;
@@ -55,13 +50,7 @@ final class Supervisor implements Surroundings {
     private volatile @Nullable Membership membership;
     private volatile @Nullable Leadership leadership;
     private volatile @Nullable String trouble;
-    private volatile boolean removed;
     private volatile boolean historySaved;
-    private volatile long checkpointedIndex;
-    private long ledUntilNanos = System.nanoTime();
-    private long historyHeardNanos;
-    private long nextCanvassNanos;
-    private long nextCheckpointNanos;
 
     Supervisor(Context context, DataFolder folder, SegmentLog log, Consumer<Throwable> onFatal) {
         this.context = context;
@@ -74,10 +63,10 @@ final class Supervisor implements Surroundings {
                 context.options().electionTimeout().multipliedBy(2),
                 this::report);
         founding = new Founding(context, folder, log, this::onHistory);
-        elector = new Elector(context.quorum(), context.options().electionTimeout());
+
         files = new Chore(context.pool(), this::onFatal);
-        standing = new Chore(context.pool(), this::onFatal);
-        checkpointedIndex = folder.bootCheckpoint().index();
+        search = new Search(context, canvass, this::report, new Chore(context.pool(), this::onFatal));
+        bookkeeper = new Bookkeeper(context, folder, log, files);
         thread = Thread.ofPlatform().daemon().name(context.id() + "-consensus").unstarted(this::run);
         if (folder.history() != null) onHistory();
     }
@@ -118,7 +107,7 @@ final class Supervisor implements Surroundings {
     }
 
     boolean isRemoved() {
-        return removed;
+        return search.isRemoved();
     }
 
     /** Null unless this node leads. */
@@ -175,24 +164,11 @@ final class Supervisor implements Surroundings {
                 Raft running = raft;
                 if (running != null) supervise(running);
                 else if (historySaved) files.start(this::startRaft);
-                else lookForHistory();
+                else search.forHistory(founding, files);
                 LockSupport.parkNanos(AwakeClock.TICK.toNanos());
             }
         } catch (RuntimeException | Error e) {
             onFatal(e);
-        }
-    }
-
-    private void lookForHistory() {
-        canvassEvery(50 * MILLISECOND, context.addresses().ids());
-        List<Report> reports = Stream.concat(peers().values().stream(), Stream.ofNullable(canvass.lastCaller()))
-                .toList();
-        Report chosen = Founding.chooseHistory(reports);
-        long now = context.clock().nanos();
-        if (chosen == null) historyHeardNanos = now;
-        // The first to answer could be on a foreign disk, so the others get a moment to disagree.
-        else if (founding.isPledgedTo(chosen) || now - historyHeardNanos > 100 * MILLISECOND) {
-            files.start(() -> founding.takeUp(Objects.requireNonNull(chosen.history()), chosen.founders()));
         }
     }
 
@@ -246,66 +222,12 @@ final class Supervisor implements Surroundings {
             context.watch().onGone(context.id());
         }
         if (leading == null && context.watch().wantsLeader()) {
-            seekLeader(running);
+            search.forLeader(running, () -> LockSupport.unpark(thread));
         } else {
-            ledUntilNanos = System.nanoTime();
-            elector.reset();
-            removed = false;
-            if (canvassEvery(SECOND / 2, running.voters().all()))
-                canvass.keepConnected(running.voters().all());
+            search.rest(running.voters());
         }
         running.reviewHeldReplies();
-        keepFiles(running);
-    }
-
-    private void seekLeader(Raft running) {
-        long now = System.nanoTime();
-        boolean urgent = now - ledUntilNanos < SECOND;
-        if (urgent) nextCanvassNanos = 0;
-        canvassEvery(urgent ? 0 : 50 * MILLISECOND, context.addresses().ids());
-        long oldest = now - 3 * context.options().electionTimeout().toNanos();
-        Map<String, Report> peers = canvass.askedSince(oldest - ledUntilNanos > 0 ? oldest : ledUntilNanos);
-        Report own = report();
-        removed |= Diagnosis.showsRemoval(own, peers.values());
-        if (context.self().standing() != Standing.CONFIRMED) {
-            ForeignHistory.check(context.options(), context.network(), Objects.requireNonNull(folder.history()));
-        }
-        if (elector.shouldStand(own, peers, context.clock().nanos())) {
-            long highestTerm = peers.values().stream().mapToLong(Report::term).reduce(own.term(), Math::max);
-            standing.start(() -> {
-                if (context.watch().wantsLeader()) running.stand(highestTerm);
-                LockSupport.unpark(thread);
-            });
-        }
-    }
-
-    private boolean canvassEvery(long intervalNanos, Collection<String> peers) {
-        long now = context.clock().nanos();
-        if (now < nextCanvassNanos) return false;
-        nextCanvassNanos = now + intervalNanos;
-        canvass.ask(peers);
-        return true;
-    }
-
-    private void keepFiles(Raft running) {
-        long now = context.clock().nanos();
-        if (context.self().standing() != Standing.CONFIRMED && running.holdsOwnBarrier()) {
-            files.start(() -> {
-                log.forgetLoss();
-                folder.setLostData(false);
-                context.self().raiseTo(Standing.CONFIRMED);
-            });
-        } else if (now >= nextCheckpointNanos && running.durableIndex() > checkpointedIndex) {
-            nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
-            files.start(() -> checkpoint(running));
-        }
-    }
-
-    private void checkpoint(Raft running) {
-        Checkpoint checkpoint = running.checkpoint();
-        if (checkpoint.index() <= checkpointedIndex) return;
-        folder.saveCheckpoint(checkpoint);
-        checkpointedIndex = checkpoint.index();
+        bookkeeper.tick(running);
     }
 
     /** Blocks. */
@@ -319,7 +241,7 @@ final class Supervisor implements Surroundings {
         Raft running = raft;
         if (running == null) return;
         running.stop();
-        if (!failed.get()) files.start(() -> checkpoint(running));
+        if (!failed.get()) bookkeeper.checkpoint(running);
         files.drain(STOP_LIMIT);
     }
 

@@ -118,7 +118,7 @@ final class Voter implements Consensus {
 
     private boolean isVoter() {
         Raft raft = supervisor.raft();
-        return raft != null && !supervisor.isRemoved() && raft.voters().contains(context.id());
+        return raft != null && !supervisor.isRemoved() && raft.recentVoters().contains(context.id());
     }
 
     @Override
@@ -159,7 +159,7 @@ final class Voter implements Consensus {
     /** Until the log says who votes, the command line does. */
     private Voters voters() {
         Raft raft = supervisor.raft();
-        Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.voters();
+        Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
     }
 
@@ -269,13 +269,6 @@ final class Voter implements Consensus {
                 context.self().standing());
         context.self().raiseTo(Standing.VOUCHED);
         return CompletableFuture.completedFuture(null);
-    }
-
-    @Override
-    public void admitDataLoss() {
-        // Stopped first, so that nothing clears the mark again.
-        close();
-        folder.setLostData(true);
     }
 
     @Override

@@ -56,8 +56,8 @@ class MembershipTest {
             add(cluster, founder);
             cluster.commit("b");
 
-            founder.consensus().admitDataLoss();
-            founder.log().truncateAfter(whileAlone);
+            founder.consensus().close();
+            founder.log().setAsideAfter(whileAlone);
             founder.stop();
             cluster.isolate(founder);
             founder.start();

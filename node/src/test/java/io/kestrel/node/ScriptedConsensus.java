@@ -188,9 +188,6 @@ final class ScriptedConsensus implements Consensus {
     }
 
     @Override
-    public void admitDataLoss() {}
-
-    @Override
     public void close() {}
 
     private static <T> CompletableFuture<T> notScripted() {

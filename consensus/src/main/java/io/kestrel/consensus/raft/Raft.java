@@ -99,6 +99,7 @@ public final class Raft {
         NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
                 .toOptions(sender, applier, firstVoters.current(), electionTimeout);
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
+        voters();
         new RaftReceiver(this, node, surroundings).serveOn(network);
         pool.execute(() -> Rehearsal.run(node));
     }
@@ -134,6 +135,11 @@ public final class Raft {
             knownVoters = known;
         }
         return known.voters;
+    }
+
+    /** What {@link #voters()} last said, which is at most a tick ago. It takes no lock at all. */
+    public Voters recentVoters() {
+        return knownVoters.voters;
     }
 
     public LogPoint lastEntry() {

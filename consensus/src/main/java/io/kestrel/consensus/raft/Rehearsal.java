@@ -5,10 +5,16 @@ import static io.kestrel.model.Invariants.check;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.Ballot;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.alipay.sofa.jraft.rpc.RpcUtils;
+import com.alipay.sofa.jraft.util.ByteBufferCollector;
+import com.alipay.sofa.jraft.util.RecyclableByteBufferList;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.ZeroByteStringHelper;
 import io.kestrel.consensus.rejoin.Campaign;
 import java.util.stream.Stream;
 
@@ -17,7 +23,14 @@ final class Rehearsal {
     private Rehearsal() {}
 
     static void run(OpenNode node) {
-        Stream.of(NodeImpl.class, Replicator.class, Ballot.class, Campaign.class)
+        Stream.of(
+                        NodeImpl.class,
+                        Replicator.class,
+                        Ballot.class,
+                        ByteBufferCollector.class,
+                        RecyclableByteBufferList.class,
+                        ZeroByteStringHelper.class,
+                        Campaign.class)
                 .flatMap(host -> Stream.of(host.getNestMembers()))
                 .forEach(Rehearsal::initialize);
         // JRaft looks for an error in every reply by reflection, which builds protobuf's descriptors.
@@ -38,6 +51,19 @@ final class Rehearsal {
                 .build();
         // Our transport answers a pre-vote itself, so nothing leaves the node.
         node.getRpcService().invokeWithDone(node.getServerId().getEndpoint(), preVote, null, -1);
+        // A probe that is addressed to nobody goes the whole way, and is turned back before Raft sees it.
+        AppendEntriesRequest probe = AppendEntriesRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setServerId(self)
+                .setPeerId("")
+                .setTerm(0)
+                .setPrevLogIndex(0)
+                .setPrevLogTerm(0)
+                .setCommittedIndex(0)
+                .setData(ByteString.EMPTY)
+                .build();
+        node.getRpcService().invokeWithDone(node.getServerId().getEndpoint(), probe, null, -1);
+        RpcUtils.runInThread(() -> {});
     }
 
     private static void initialize(Class<?> type) {
