@@ -1,11 +1,10 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.raft.Raft;
-import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,7 +42,7 @@ final class Search {
     }
 
     void forHistory(Founding founding, Chore files) {
-        canvassEvery(SEARCHING_INTERVAL_NANOS, context.addresses().ids());
+        canvassEvery(SEARCHING_INTERVAL_NANOS);
         Report chosen = Founding.chooseHistory(
                 Stream.concat(canvass.latest().values().stream(), Stream.ofNullable(canvass.lastCaller()))
                         .toList());
@@ -60,17 +59,13 @@ final class Search {
 
     void forLeader(Raft raft, Runnable afterStanding) {
         long now = System.nanoTime();
-        canvassEvery(
-                now - restedNanos < URGENT_NANOS ? 0 : SEARCHING_INTERVAL_NANOS,
-                context.addresses().ids());
+        canvassEvery(now - restedNanos < URGENT_NANOS ? 0 : SEARCHING_INTERVAL_NANOS);
         // An older report could speak of a loss of leader that has been mended since.
         long oldest = now - 3 * context.options().electionTimeout().toNanos();
         Map<String, Report> peers = canvass.askedSince(oldest - restedNanos > 0 ? oldest : restedNanos);
         Report own = ownReport.get();
         if (Diagnosis.showsRemoval(own, peers.values())) removed = true;
-        if (own.standing() != Standing.CONFIRMED) {
-            ForeignHistory.check(context.options(), context.network(), Objects.requireNonNull(own.history()));
-        }
+
         if (!elector.shouldStand(own, peers, context.clock().nanos())) return;
         long highestTerm = peers.values().stream().mapToLong(Report::term).reduce(own.term(), Math::max);
         standing.start(() -> {
@@ -84,14 +79,17 @@ final class Search {
         restedNanos = System.nanoTime();
         elector.reset();
         if (context.watch().leader() != null) removed = false;
-        if (canvassEvery(RESTING_INTERVAL_NANOS, voters.all())) canvass.keepConnected(voters.all());
+        if (canvassEvery(RESTING_INTERVAL_NANOS)) canvass.keepConnected(voters.all());
     }
 
-    private boolean canvassEvery(long intervalNanos, Collection<String> peers) {
+    private boolean canvassEvery(long intervalNanos) {
         long now = context.clock().nanos();
         if (now - canvassedNanos < intervalNanos) return false;
         canvassedNanos = now;
-        canvass.ask(peers);
+        canvass.ask(context.addresses().ids());
+        UUID history = ownReport.get().history();
+        // Also while it has a leader: a foreign disk from a cluster of one is its own.
+        if (history != null) ForeignHistory.check(context.options(), context.network(), history);
         return true;
     }
 }

@@ -46,7 +46,7 @@ final class Voter implements Consensus {
     Voter(ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal) {
         String id = network.self().id();
         Stream.concat(Stream.of(id), options.voters().keySet().stream()).forEach(Voter::requireNodeId);
-        ForeignHistory.checkAtStart(options, network);
+
         folder = DataFolder.inspect(options.directory(), network.cluster(), id);
         folder.recover(log);
         Identity identity = folder.identity();

@@ -97,7 +97,13 @@ class FoundingTest {
             node.clusterName = "test";
             node.wipe();
             TestCluster.copy(stranger.directory, node.directory);
-            assertThatThrownBy(node::start).isInstanceOf(StartupException.class).hasMessageContaining("holds history");
+            node.start();
+            assertThatThrownBy(() -> Consensus.checkFolder(cluster.options(node.directory), node.network()))
+                    .isInstanceOf(StartupException.class)
+                    .hasMessageContaining("holds history");
+            // One that was started while the others were away stops when it meets them.
+            cluster.await("it to stop", () -> !node.fatal.isEmpty());
+            assertThat(node.fatal.removeFirst()).isInstanceOf(StartupException.class);
         }
     }
 }

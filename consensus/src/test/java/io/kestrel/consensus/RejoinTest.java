@@ -37,11 +37,15 @@ class RejoinTest {
             forgetful.start();
             cluster.wires.mend();
 
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(List.of(forgetful, stale)).noneMatch(TestNode::leads));
+            assertThat(forgetful.consensus().confirmed()).isFalse();
+
             cluster.await(
                     "it to name the way out",
                     () -> stale.waitingFor().contains("`kestrel member vouch --connect NODE`"));
-            cluster.assertNobodyIsConfirmed(List.of(forgetful));
-            assertThat(stale.leads()).isFalse();
+
             witness.start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "sold");
