@@ -30,7 +30,7 @@ class PlantedBugTest {
                 Duration.ofSeconds(3),
                 seed,
                 3,
-                300,
+                150,
                 Set.of(bug.broughtOutBy),
                 TorturedNode.class.getName(),
                 List.of(BugPlanter.flagFor(bug, folder)),

@@ -18,6 +18,7 @@ import java.util.List;
     @JsonSubTypes.Type(Fact.Copy.class),
     @JsonSubTypes.Type(Fact.Started.class),
     @JsonSubTypes.Type(Fact.Stopped.class),
+    @JsonSubTypes.Type(Fact.Starved.class),
     @JsonSubTypes.Type(Fact.NoMajority.class),
     @JsonSubTypes.Type(Fact.Injected.class),
     @JsonSubTypes.Type(Fact.Observed.class)
@@ -86,6 +87,9 @@ public sealed interface Fact {
 
     /** The node was frozen or dead, and owed nobody an answer. */
     record Stopped(String node, long from, long until) implements Fact {}
+
+    /** Between these times the node was ready to run, but got no core, for this many microseconds. */
+    record Starved(String node, long from, long until, long micros) implements Fact {}
 
     record NoMajority(long from, long until) implements Fact {}
 

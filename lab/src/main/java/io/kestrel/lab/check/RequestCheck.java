@@ -43,6 +43,14 @@ final class RequestCheck {
         }
         for (Fact.Attempt attempt : request.attempts()) {
             checkDeadline(attempt);
+            if (survey.noMajorityThroughout(firstSent, attempt.call().end())) {
+                boolean committed = landedHere(0) && attempt.answers().getFirst() instanceof Answer.Committed;
+                require(
+                        Promise.NO_COMMIT_WITHOUT_MAJORITY,
+                        !committed,
+                        0,
+                        "was sent and acknowledged with no majority");
+            }
             for (int member = 0; member < landed.length; member++) checkAnswer(attempt, member);
         }
     }
@@ -109,11 +117,14 @@ final class RequestCheck {
 
     private void checkDeadline(Fact.Attempt attempt) {
         Call call = attempt.call();
-        boolean inTime = (call.end() - call.start()) / 1_000 <= attempt.timeoutMillis() + DEADLINE_SLACK_MILLIS;
-        // Our own client keeps its deadline whatever the nodes do. Over HTTP only the node can.
-        boolean excused =
-                !inTime && call.route() == Call.Route.HTTP && (!faultsKnown || survey.nodeWasStoppedDuring(call));
-        require(Promise.ANSWERED_IN_TIME, inTime || excused, 0, "was answered late");
+        long lateMillis = (call.end() - call.start()) / 1_000 - attempt.timeoutMillis() - DEADLINE_SLACK_MILLIS;
+        // Our own client keeps its deadline whatever the nodes do. Over HTTP only the node can, and only while it runs.
+        if (lateMillis > 0 && call.route() == Call.Route.HTTP) {
+            if (!faultsKnown || survey.nodeWasStoppedDuring(call)) return;
+            lateMillis -= survey.starvedMicrosDuring(call) / 1_000;
+            if (lateMillis <= 0) verdict.tally("late only by their node's wait for a core", 1);
+        }
+        verdict.require(Promise.ANSWERED_IN_TIME, lateMillis <= 0, () -> "answered late: " + Verdict.show(attempt));
     }
 
     private void checkAnswer(Fact.Attempt attempt, int member) {
@@ -123,13 +134,6 @@ final class RequestCheck {
                         && committed.first() == landed[member]
                         && committed.last() == lastOf(member);
                 require(Promise.DURABLE, there, member, "is not where it was acknowledged");
-                require(
-                        Promise.NO_COMMIT_WITHOUT_MAJORITY,
-                        !landedHere(member)
-                                || !survey.noMajorityThroughout(
-                                        firstSent, attempt.call().end()),
-                        member,
-                        "was sent and acknowledged with no majority");
             }
             case Answer.BrokenGuard conflict -> checkConflict(conflict, attempt, member);
             case Answer.FailedMember(int blamed) -> {

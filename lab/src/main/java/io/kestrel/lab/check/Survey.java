@@ -19,6 +19,7 @@ final class Survey {
     private final BitSet midGroup = new BitSet();
     private final Queue<Fact.Started> starts = new ConcurrentLinkedQueue<>();
     private final Queue<Fact.Stopped> stops = new ConcurrentLinkedQueue<>();
+    private final Queue<Fact.Starved> starvations = new ConcurrentLinkedQueue<>();
     private final Queue<Fact.NoMajority> outages = new ConcurrentLinkedQueue<>();
     private final Set<String> histories = ConcurrentHashMap.newKeySet();
 
@@ -75,6 +76,16 @@ final class Survey {
                         stop.node().equals(call.node()) && stop.from() <= call.end() && call.start() <= stop.until());
     }
 
+    /** The least time for which the node can have waited for a core during the call. */
+    long starvedMicrosDuring(Call call) {
+        long total = 0;
+        for (Fact.Starved starved : starvations) {
+            long outside = Math.max(0, call.start() - starved.from()) + Math.max(0, starved.until() - call.end());
+            if (starved.node().equals(call.node())) total += Math.max(0, starved.micros() - outside);
+        }
+        return total;
+    }
+
     boolean noMajorityThroughout(long from, long until) {
         return outages.stream().anyMatch(outage -> outage.from() <= from && until <= outage.until());
     }
@@ -88,6 +99,7 @@ final class Survey {
             case Fact.Ready ready -> histories.add(ready.history());
             case Fact.Started start -> starts.add(start);
             case Fact.Stopped stop -> stops.add(stop);
+            case Fact.Starved starved -> starvations.add(starved);
             case Fact.NoMajority outage -> outages.add(outage);
             default -> {}
         }

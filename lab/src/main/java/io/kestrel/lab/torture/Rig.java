@@ -9,18 +9,21 @@ import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.torture.load.Target;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import io.kestrel.lab.torture.machine.Machine;
+import io.kestrel.lab.torture.machine.StarvationMeter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The cluster under torture: its machines and the network between them. */
 final class Rig implements AutoCloseable {
     private final FaultyNetwork network = new FaultyNetwork();
     private final List<Integer> proxyPorts = new ArrayList<>();
-    private final List<Machine> machines = new ArrayList<>();
+    private final List<Machine> machines = new CopyOnWriteArrayList<>();
+    private final StarvationMeter starvation;
     private final HistoryWriter history;
     private final LocalCluster cluster;
     private final int voters;
@@ -35,6 +38,7 @@ final class Rig implements AutoCloseable {
                         .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)));
         cluster = LocalCluster.start(options.isLight() ? shape.light() : shape);
         cluster.nodes().forEach(node -> machines.add(new Machine(node, history)));
+        starvation = new StarvationMeter(history, this::machines);
     }
 
     FaultyNetwork network() {
@@ -96,6 +100,7 @@ final class Rig implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        starvation.close();
         machines.forEach(Machine::retire);
         cluster.close();
         network.close();

@@ -180,6 +180,14 @@ class CheckerTest {
                             new Call("n1", Call.Route.HTTP, 0, 60_000_000), 1_000, List.of(new Answer.Refused("")));
                     s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late)));
                 }),
+                new Lie(Promise.ANSWERED_IN_TIME, "later than the wait for a core explains", s -> {
+                    s.add(new Fact.Starved("n1", 0, 8_000_000, 5_000_000));
+                    var late = new Fact.Attempt(
+                            new Call("n1", Call.Route.HTTP, 1_000_000, 9_500_000),
+                            1_000,
+                            List.of(new Answer.Refused("")));
+                    s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late)));
+                }),
                 new Lie(
                         Promise.EVERY_CALL_SETTLES,
                         "refused after unknown",
