@@ -1,0 +1,50 @@
+# Changing leader quickly, and only when needed
+
+**Problem.** The targets pull against each other: at most 500 ms without commits when the leader is killed, 1 s when it freezes or is cut off and 100 ms
+when it is stopped politely, yet no election on a machine that is merely saturated. JRaft's own timer, at 300 ms, took 532 to 1,040 ms in the spike
+even for a killed leader. It is checked only once a period, and the followers that it wakes can split the vote.
+
+**Options.**
+
+| | Killed leader | Against it |
+|---|---|---|
+| JRaft's timer at 300 ms | 532 to 1,040 ms | Misses the target |
+| JRaft's timer at 75 ms | 224 to 278 ms | One long garbage collection is an election |
+| A closed connection makes every follower stand, 25 ms apart | a second term in 5 of 6 trials | Split votes |
+| A closed connection makes one fixed follower pick the candidate | 155 to 236 ms | Three voters only; no help for a frozen leader |
+| **Time the leader ourselves, and canvass before standing** | below | More code of ours |
+
+The first four are from [the spike](paths/spikes/jraft/RESULTS.md), with no clients or index.
+
+**Choice.**
+
+- The leader sends a pulse every 50 ms on a connection of its own. Sending and answering take neither the node's lock nor the disk, so load on the
+  log cannot look like death.
+- A follower gives up on its leader after 600 ms of silence, or at once when that connection closes. Silence is counted only while the follower itself
+  is being scheduled, so a node that was paused does not blame the leader.
+- It then asks the others for their reports. It stands only if a quorum has also given up and none of them is ahead of it, and it waits 150 ms for each
+  peer that is better placed. A node that is split off therefore never raises the term, and votes are seldom split.
+- A leader steps down after 1.2 s without a quorum, and hands over if its disk is full, stalled or damaged while another's is not.
+
+**Figures.** The longest gap in commits that buyers saw, from `kestrel bench failover`, three rounds each. Rough: a fifth of the peak load or less,
+on a 32-core machine that other work kept at a load average of 50 to 110.
+
+| ms | First version | Now |
+|---|---|---|
+| Stopped politely | 316, 342, 330 (a tenth of peak, load average 85) | 76, 94, 66 (a fifth of peak, load average 50 to 65) |
+| Killed | | 250, 195, 234 |
+| Frozen | | 734, 643, 629 |
+| Cut off | | 763, 645, 679 |
+
+No election began without a fault in any of these runs. The columns differ in background load, and in changes to other modules, so they do not measure
+the steps below. In between, at a load average of 110 and with most of those steps made, a polite stop took 245 to 392 ms and a kill 579 to 916.
+
+**Where a polite handover's time went.** We guessed round trips. The logs showed two other things.
+
+- Two votes are written one after the other, and each took about 25 ms: create, sync, rename and sync the folder all wait for a busy file system's
+  journal. A vote now overwrites two fixed-size files in turn. Either alone is enough, so a torn write loses nothing, and nor does damage to one.
+  From standing to winning went from about 54 ms to about 20.
+- The new leader then spent 30 ms or more on its first send, loading classes and opening connections. Followers now do both beforehand.
+
+**Not done.** Clients wait out the full 600 ms for a frozen leader. A timeout that adapts to measured pauses could shorten that, at the price of
+elections that we could not explain.
