@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each scenario at a tiny scale, on real processes. What it measures is not judged here, only that it does. */
+@Execution(ExecutionMode.CONCURRENT)
 class BenchCommandTest {
     @TempDir
     Path folder;

@@ -6,7 +6,9 @@ import io.kestrel.cli.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated("it holds answers to their deadlines, which other tests' nodes would make a matter of luck")
 class ShortTortureTest {
     /** Each run has a new seed. A failure names it, and leaves its evidence in target/torture. */
     @Test
