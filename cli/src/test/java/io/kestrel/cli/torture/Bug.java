@@ -18,7 +18,10 @@ enum Bug {
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint")),
     REJOIN_RULES_OFF(Fault.AMNESIA, Promise.DURABLE, new Gutted("consensus.rejoin.Standing", "trusted", 1)),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
-    STALE_FRESH_READS(Fault.DELAY, Promise.FRESH_IS_FRESH, new Gutted("node.read.FreshHead", "position")),
+    STALE_FRESH_READS(
+            Fault.LEADER_ISOLATED,
+            Promise.FRESH_IS_FRESH,
+            new Replaced("node.read.FreshHeads", "get", "anyHeadWillDo")),
     SUBSCRIPTION_SKIPS(
             Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch"));
 
@@ -31,6 +34,9 @@ enum Bug {
 
     /** It first calls another method of its object, which takes and returns nothing. */
     record Preceded(String type, String method, String by) implements Change {}
+
+    /** It returns what a static method of {@link BugPlanter} does. */
+    record Replaced(String type, String method, String by) implements Change {}
 
     /** It does nothing but return this number, or null. */
     record Gutted(String type, String method, int result) implements Change {

@@ -2,6 +2,7 @@ package io.kestrel.cli.torture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.node.read.FreshHead;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -11,12 +12,17 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -63,7 +69,20 @@ public final class BugPlanter implements ClassFileTransformer {
             if (name.replace('/', '.').equals("io.kestrel." + change.type())) {
                 ClassModel type = ClassFile.of().parse(planted);
                 planted = switch (change) {
-                    case Bug.Gutted gutted -> gut(type, gutted);
+                    case Bug.Gutted gutted ->
+                        rewrite(
+                                type,
+                                change,
+                                (code, result) -> onlyReturn(code, TypeKind.from(result), gutted.result()));
+                    case Bug.Replaced replaced ->
+                        rewrite(
+                                type,
+                                change,
+                                (code, result) -> code.invokestatic(
+                                                ClassDesc.of(BugPlanter.class.getName()),
+                                                replaced.by(),
+                                                MethodTypeDesc.of(result))
+                                        .areturn());
                     case Bug.Preceded preceded -> precede(type, preceded);
                 };
             }
@@ -71,15 +90,18 @@ public final class BugPlanter implements ClassFileTransformer {
         return planted;
     }
 
-    private static byte[] gut(ClassModel type, Bug.Gutted change) {
+    public static CompletableFuture<FreshHead> anyHeadWillDo() {
+        return CompletableFuture.completedFuture(new FreshHead(0, Set.of()));
+    }
+
+    private static byte[] rewrite(ClassModel type, Bug.Change change, BiConsumer<CodeBuilder, ClassDesc> body) {
         return ClassFile.of().transformClass(type, (builder, element) -> {
             if (element instanceof MethodModel method && method.methodName().equalsString(change.method())) {
-                TypeKind kind = TypeKind.from(method.methodTypeSymbol().returnType());
                 builder.withMethodBody(
                         method.methodName(),
                         method.methodType(),
                         method.flags().flagsMask(),
-                        code -> onlyReturn(code, kind, change.result()));
+                        code -> body.accept(code, method.methodTypeSymbol().returnType()));
             } else {
                 builder.with(element);
             }

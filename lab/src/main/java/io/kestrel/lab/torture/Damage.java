@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Damages files, and sees to it that what matters gets repaired. */
 final class Damage {
@@ -70,7 +71,12 @@ final class Damage {
         List<Integer> printed =
                 victims.stream().map(victim -> victim.node().output().length()).toList();
         Strike strike = woundColdEvents(victims);
-        Set<Machine> damaged = Set.copyOf(awaitingRepair.values());
+        Machine first = victims.getFirst();
+        Wound.inIndex(first.node().dataDir(), dice).ifPresent(wound -> awaitingRepair.put(wound, first));
+        Set<Machine> damaged = awaitingRepair.entrySet().stream()
+                .filter(entry -> entry.getKey().cure() == Wound.Cure.RESTORE)
+                .map(Map.Entry::getValue)
+                .collect(Collectors.toSet());
         awaitRepair();
         for (Machine victim : damaged) {
             int from = printed.get(victims.indexOf(victim));

@@ -10,6 +10,8 @@ public enum Fault {
     /** Some nodes on one side and the rest on the other, or each alone. */
     PARTITION(Reach.ANY),
     LEADER_ISOLATED(Reach.LEADER),
+    /** Each new leader is cut off in turn, with appends in flight, for about as long as an election takes. */
+    LEADER_AFTER_LEADER(Reach.ALL),
     ONE_WAY_PARTITION(Reach.ANY),
     /** Only some links are cut, so nodes disagree about who is reachable. */
     PARTIAL_PARTITION(Reach.ANY),

@@ -9,9 +9,7 @@ import io.kestrel.lab.torture.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,8 +19,7 @@ import java.util.stream.Collectors;
 
 /**
  * Strikes the cluster in episodes of one to three overlapping faults. It deals from a shuffled deck, so that every kind
- * gets its turn. It keeps to the one limit that the promises set: no more than a minority of disks lose synced data
- * before the cluster has healed.
+ * gets its turn.
  */
 final class Nemesis {
     private static final int MOST_MISSES_MADE_UP = 10;
@@ -39,7 +36,7 @@ final class Nemesis {
     private final Operator operator;
     private final Expectations expect;
     private final Deque<Fault> deck = new ArrayDeque<>();
-    private final Set<Machine> harmedDisks = new LinkedHashSet<>();
+    private final Victims choice;
     private boolean healed = true;
     private int hits;
     private int misses;
@@ -57,6 +54,7 @@ final class Nemesis {
         this.faults = new TreeSet<>(faults);
         this.dice = dice;
         this.narrator = narrator;
+        choice = new Victims(rig, dice);
         network = new NetworkFaults(rig, dice);
         machines = new MachineFaults(history, dice);
         damage = new Damage(history, dice);
@@ -81,7 +79,7 @@ final class Nemesis {
             }
             healed = false;
             // Now and then the next faults strike a cluster that is still recovering.
-            boolean hurry = harmedDisks.isEmpty()
+            boolean hurry = !choice.anyDiskIsHarmed()
                     && !damage.isOutstanding()
                     && fault.reach() != Fault.Reach.SCRIPTED
                     && dice.percent(25);
@@ -142,7 +140,7 @@ final class Nemesis {
 
     /** Without the rejoin rules, this loses acknowledged appends. */
     private void playAmnesia(Episode episode) {
-        List<Machine> order = leaderFirst().reversed();
+        List<Machine> order = choice.leaderFirst().reversed();
         List<Machine> lagging = order.subList(0, rig.minority());
         List<Machine> forgetful = order.subList(rig.minority(), rig.minority() + dice.between(1, rig.minority()));
         List<Machine> knowing = order.subList(lagging.size() + forgetful.size(), order.size());
@@ -154,7 +152,6 @@ final class Nemesis {
         dice.pause(500, 1_500);
         episode.add(Fault.PARTITION, network.split(knowing));
         forgetful.forEach(rollBack ? Machine::rollBack : Machine::wipe);
-        harmedDisks.addAll(forgetful);
         episode.add(Fault.AMNESIA, new Strike(forgetful, rollBack ? "rolled back" : "wiped", true, () -> {}));
         episode.heal(lag);
         forgetful.forEach(Machine::start);
@@ -167,7 +164,7 @@ final class Nemesis {
     }
 
     private void playMembershipChange(Episode episode) {
-        Machine leaving = someMachines(1).getFirst();
+        Machine leaving = choice.some(1).getFirst();
         List<Machine> staying = rig.allBut(List.of(leaving));
         Machine joining = rig.addMachine();
         workload.add(Rig.targetOf(joining));
@@ -202,13 +199,14 @@ final class Nemesis {
     }
 
     private Strike strike(Fault fault) {
-        List<Machine> victims = victimsOf(fault);
+        List<Machine> victims = choice.of(fault);
         return switch (fault) {
             case KILL -> machines.kill(victims);
             case POLITE_STOP -> machines.stopPolitely(victims);
             case FREEZE -> machines.freeze(victims);
             case PARTITION -> network.partition(victims);
             case LEADER_ISOLATED -> network.split(victims);
+            case LEADER_AFTER_LEADER -> network.hound();
             case ONE_WAY_PARTITION -> network.oneWay(victims);
             case PARTIAL_PARTITION -> network.partial(victims);
             case DELAY -> network.delay(victims);
@@ -237,39 +235,6 @@ final class Nemesis {
                 List.of(), "from " + leader + " to " + (successor == null ? "anyone" : successor), done, () -> {});
     }
 
-    private List<Machine> victimsOf(Fault fault) {
-        int all = rig.machines().size();
-        return switch (fault.reach()) {
-            case LEADER -> leaderFirst().subList(0, 1);
-            case ALL, SCRIPTED, FINALE -> dice.shuffled(rig.machines());
-            case ANY ->
-                someMachines(
-                        dice.percent(65) ? dice.between(1, rig.minority()) : dice.between(rig.minority() + 1, all));
-            case MINORITY_OF_DISKS -> {
-                for (Machine machine : someMachines(dice.between(1, rig.minority()))) {
-                    if (harmedDisks.size() < rig.minority()) harmedDisks.add(machine);
-                }
-                yield List.copyOf(harmedDisks);
-            }
-        };
-    }
-
-    private List<Machine> someMachines(int count) {
-        List<Machine> order = dice.percent(35) ? leaderFirst() : dice.shuffled(rig.machines());
-        // Most faults would miss a node that is down, so at least the first victim is running.
-        order.stream()
-                .filter(Machine::isRunning)
-                .findFirst()
-                .ifPresent(running -> Collections.swap(order, 0, order.indexOf(running)));
-        return order.subList(0, count);
-    }
-
-    private List<Machine> leaderFirst() {
-        List<Machine> order = dice.shuffled(rig.machines());
-        rig.leader().ifPresent(leader -> Collections.swap(order, 0, order.indexOf(leader)));
-        return order;
-    }
-
     private List<Fault> among(Fault.Reach... excluded) {
         return faults.stream()
                 .filter(fault -> !List.of(excluded).contains(fault.reach()))
@@ -282,7 +247,7 @@ final class Nemesis {
             damage.awaitRepair();
             healed = expect.everyNodeHeals(after);
         }
-        harmedDisks.clear();
+        choice.onHealed();
         narrator.accept(
                 healed
                         ? "  whole again; %,d appends so far".formatted(workload.commits())

@@ -4,8 +4,10 @@ import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.machine.Machine;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -23,6 +25,19 @@ record NetworkFaults(Rig rig, Dice dice) {
     Strike split(List<Machine> victims) {
         Set<Integer> side = places(victims);
         return disturb(victims, "from the rest", (from, to) -> side.contains(from) != side.contains(to), Link.CUT);
+    }
+
+    /** It is over by the time it returns. */
+    Strike hound() {
+        var hounded = new ArrayList<Machine>();
+        for (int turn = dice.between(5, 10); turn > 0; turn--) {
+            Optional<Machine> leader = rig.leader();
+            Optional<Strike> cut = leader.map(List::of).map(dice.percent(60) ? this::split : this::oneWay);
+            leader.ifPresent(hounded::add);
+            dice.pause(300, 1_200);
+            cut.ifPresent(strike -> strike.heal().run());
+        }
+        return new Strike(rig.machines(), "in turn " + hounded, !hounded.isEmpty(), () -> {});
     }
 
     Strike oneWay(List<Machine> victims) {

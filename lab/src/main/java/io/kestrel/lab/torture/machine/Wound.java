@@ -87,6 +87,17 @@ public record Wound(Path file, int offset, Harm harm, Cure cure, int before, int
         });
     }
 
+    /** Among the data of one of the index's tables, which comes first in the file. */
+    public static Optional<Wound> inIndex(Path dataFolder, Dice dice) {
+        Path index = dataFolder.resolve("index");
+        List<Path> tables = liveFiles(dataFolder).stream()
+                .filter(file ->
+                        index.equals(file.getParent()) && file.toString().endsWith(".sst"))
+                .toList();
+        if (tables.isEmpty()) return Optional.empty();
+        return inflict(dice.oneOf(tables), Harm.FLIPPED, Cure.REMOVE, dice, bytes -> dice.below(bytes.length / 8 + 1));
+    }
+
     public boolean isHealed() {
         int now = byteAt(file, offset);
         return cure == Cure.RESTORE ? now == before : now != after;

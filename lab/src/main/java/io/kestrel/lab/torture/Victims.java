@@ -1,0 +1,63 @@
+package io.kestrel.lab.torture;
+
+import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.machine.Machine;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Chooses whom a fault strikes. It keeps to the one limit that the promises set: no more than a minority of disks lose
+ * synced data before the cluster has healed.
+ */
+final class Victims {
+    private final Rig rig;
+    private final Dice dice;
+    private final Set<Machine> harmedDisks = new LinkedHashSet<>();
+
+    Victims(Rig rig, Dice dice) {
+        this.rig = rig;
+        this.dice = dice;
+    }
+
+    List<Machine> of(Fault fault) {
+        int all = rig.machines().size();
+        return switch (fault.reach()) {
+            case LEADER -> leaderFirst().subList(0, 1);
+            case ALL, SCRIPTED, FINALE -> dice.shuffled(rig.machines());
+            case ANY ->
+                some(dice.percent(65) ? dice.between(1, rig.minority()) : dice.between(rig.minority() + 1, all));
+            case MINORITY_OF_DISKS -> {
+                for (Machine machine : some(dice.between(1, rig.minority()))) {
+                    if (harmedDisks.size() < rig.minority()) harmedDisks.add(machine);
+                }
+                yield List.copyOf(harmedDisks);
+            }
+        };
+    }
+
+    List<Machine> some(int count) {
+        List<Machine> order = dice.percent(35) ? leaderFirst() : dice.shuffled(rig.machines());
+        // Most faults would miss a node that is down, so at least the first victim is running.
+        order.stream()
+                .filter(Machine::isRunning)
+                .findFirst()
+                .ifPresent(running -> Collections.swap(order, 0, order.indexOf(running)));
+        return order.subList(0, count);
+    }
+
+    List<Machine> leaderFirst() {
+        List<Machine> order = dice.shuffled(rig.machines());
+        rig.leader().ifPresent(leader -> Collections.swap(order, 0, order.indexOf(leader)));
+        return order;
+    }
+
+    boolean anyDiskIsHarmed() {
+        return !harmedDisks.isEmpty();
+    }
+
+    void onHealed() {
+        harmedDisks.clear();
+    }
+}
