@@ -10,10 +10,9 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A damaged header just before a torn write made the log impossible to open, because it would have ended on an entry of unknown term. It is cut further back, and reports the loss. `LogSimulationTest`
 - A segment that was being set aside when the process died could come back after a later power loss, because the move was never synced. Opening the log syncs it. `LogSimulationTest`
 - A record header with a good checksum and an absurd length made a read allocate 2 GB. Lengths are checked against the file. `DecoderFuzzTest`
-- When a Conflict's missed events were cut short, they had holes: each clause was limited by itself and the results merged, so a client that read on from the last one skipped events. The list now ends where the first clause was cut. `ShortTortureTest`, check `MISSED_EVENTS_ARE_RIGHT`
+- When a Conflict's missed events were cut short, they had holes: each clause was limited by itself and the results merged, so a client that read on from the last one skipped events. The list now ends where the first clause was cut. `CommitPathTest.missedEventsThatAreCutShortHaveNoHoles`
 - After a power loss, hundreds of offsets files were reported as damaged and rebuilt, because they were never synced. The log's own thread now syncs them. `SickDiskTest.aPowerLossLeavesNoOldSidecarToRebuild`
 - HTTP appends were answered up to 5 s past their deadline on a small node that had just rejoined, because they queued for a virtual thread behind long reads. They now stay on the event loop. `HttpAppendTest.appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread`
 - A sync that failed on the log's own thread was only logged, and the node went on. It now stops the node. `SickDiskTest.aSyncThatFailsInTheBackgroundIsFatalToo`
 - Removing a living voter just after another had died was accepted, and stopped the cluster: the leader still counted the dead one from its last pulse. It now asks the remaining voters afresh. `MembershipTest.aDeadVoterIsReplaced` in `consensus`
 - A disk from a one-voter cluster of the same name, started while the real voters were away, elected itself and kept serving after they returned, because only unconfirmed nodes compared histories. All do now. `FoundingTest.aDiskFromAnotherClusterNodeOrHistoryIsRefused`
-- A failed sync in the log's housekeeping was only logged, and the node went on. Any failed sync now stops it. `ShortTortureTest`, check `FAILED_SYNC_STOPS_THE_NODE`

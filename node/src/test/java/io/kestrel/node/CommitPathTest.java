@@ -230,6 +230,24 @@ class CommitPathTest {
     }
 
     @Test
+    void missedEventsThatAreCutShortHaveNoHoles() {
+        node.committingAtOnce()
+                .commit(Append.of(Stream.generate(() -> Event.of("Viewed", "show:1"))
+                        .limit(300)
+                        .toList()));
+        node.commit(buy("seat:A1", "fan:ada"));
+        Append late = Append.of(Event.of("Sold"))
+                .onlyIf(Clause.noneEver(Query.tagged("show:1")), Clause.noneEver(Query.tagged("seat:A1")));
+
+        Conflict conflict = (Conflict) node.send(late.askingForMissed()).join();
+
+        AppendResult.Missed missed = Objects.requireNonNull(conflict.missed());
+        assertThat(missed.truncated()).isTrue();
+        assertThat(missed.events())
+                .allMatch(stored -> stored.position().value() <= missed.events().size());
+    }
+
+    @Test
     void aGreedyClientIsRefusedWhileAModestOneStillGetsIn() throws InterruptedException {
         Event large = Event.of("Upload").withData("x".repeat(1 << 20));
         List<CompletableFuture<AppendResult>> greedy =
