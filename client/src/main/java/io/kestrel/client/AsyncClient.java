@@ -29,7 +29,7 @@ public final class AsyncClient {
 
     AsyncClient(ClusterRoute route, Duration timeout) {
         this.route = route;
-        this.reads = new WholeReads(route);
+        this.reads = new WholeReads(route, false);
         this.timeout = timeout;
     }
 

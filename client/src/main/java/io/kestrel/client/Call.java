@@ -20,6 +20,9 @@ abstract class Call<T> {
     /** Counts the attempts so far. Only the latest may ask for another. */
     int attempts;
 
+    /** For the read of a decision: the position that it must reach, or the largest number if it is fresh. Otherwise 0. */
+    long hurriedTo;
+
     /** Why the last attempt failed, and how long its node asked us to wait. */
     AppendResult.Refused setback = new AppendResult.Refused("no node answered in time", Duration.ZERO);
 

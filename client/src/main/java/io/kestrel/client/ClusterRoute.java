@@ -37,24 +37,35 @@ final class ClusterRoute extends Route {
     private long leaderSinceTick;
     private long findHeadAtTick;
 
+    // What had been seen one and two reviews ago. A healthy read replica lags by less than that.
+    private long seenLately;
+    private long seenLongAgo;
+
     final Decider decider;
 
     ClusterRoute(Loop loop, List<String> seeds, ChannelCredentials credentials, @Nullable UUID history, int mostCalls) {
         super(loop, credentials, mostCalls);
         this.members = new Members(this, seeds);
         this.history = history;
-        this.decider = new Decider(new WholeReads(this), loop::later, mostCalls);
+        this.decider = new Decider(new WholeReads(this, true), loop::later, mostCalls);
     }
 
     @Override
     void dispatch(Call<?> call) {
-        Node node = call.kind == Call.Kind.APPEND ? members.forAppends() : members.forReads();
+        Node node = call.kind == Call.Kind.APPEND ? members.forAppends() : nodeForRead(call);
         if (node != null) {
             node.exchange().send(call);
         } else {
             if (call.attempts == 0) call.setBack("no node can be reached");
             retry(call);
         }
+    }
+
+    /** Reads go to a read replica, unless a buyer would have to wait there for events that a voter has already. */
+    private @Nullable Node nodeForRead(Call<?> call) {
+        Node replica = call.attempts == 0 ? members.replicaReader() : null;
+        boolean suits = replica != null && call.hurriedTo <= Math.max(seenLongAgo, replica.reached);
+        return suits ? replica : members.forReads();
     }
 
     private void resend(Call<?> call) {
@@ -97,6 +108,10 @@ final class ClusterRoute extends Route {
     void tick(long nowNanos) {
         members.refreshIfDue();
         boolean reviewing = loop.ticks() % REVIEW_EVERY_TICKS == reviewPhase;
+        if (reviewing) {
+            seenLongAgo = seenLately;
+            seenLately = lastSeen();
+        }
         boolean appendsStuck = !appendRetries.isEmpty();
         for (Node node : members.all()) {
             Exchange exchange = node.openExchange();
@@ -162,7 +177,8 @@ final class ClusterRoute extends Route {
     @Override
     @Nullable
     Node nodeForFeed() {
-        return members.choose();
+        Node replica = feeds.size() > 1 ? members.chooseReplica() : members.replicaReader();
+        return replica != null ? replica : members.choose();
     }
 
     @Override

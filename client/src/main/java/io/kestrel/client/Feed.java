@@ -101,6 +101,10 @@ final class Feed<W, T> {
         });
     }
 
+    boolean isOn(Node node) {
+        return leg != null && leg.node.equals(node);
+    }
+
     void tick() {
         if (finished) return;
         if (leg == null) {
@@ -140,7 +144,9 @@ final class Feed<W, T> {
         from.node.answered();
         bytesAhead.addAndGet(bytes);
         arrivedBytes += bytes;
+        long seenBefore = route.lastSeen();
         arrived.add(source.decode(message));
+        if (route.lastSeen() > seenBefore) from.node.reached = route.lastSeen();
         if (source.keepsUp()) {
             from.quietTicks = 0;
             failuresInARow = 0;

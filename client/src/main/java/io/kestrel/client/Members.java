@@ -4,18 +4,22 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows of, and which of them to use. */
 final class Members {
     private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
     private static final int INCOMPLETE_REFRESH_TICKS = Loop.ticksIn(500);
+    private static final int REPLICAS_KEPT = 2;
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
     private final Route route;
@@ -24,6 +28,7 @@ final class Members {
     private List<Node> snapshot = List.of();
     private @Nullable Node leader;
     private @Nullable Node reader;
+    private @Nullable Node replicaReader;
     private long term;
     private long refreshAtTick;
     private int probes;
@@ -64,6 +69,28 @@ final class Members {
         return reader;
     }
 
+    /** The read replica that this client stays with, or null if it knows none that serves well. */
+    @Nullable
+    Node replicaReader() {
+        if (replicaReader == null || !servesWell(replicaReader)) replicaReader = chooseReplica();
+        return replicaReader;
+    }
+
+    /** At random among the few that this client knows, which are a random few of the fleet. */
+    @Nullable
+    Node chooseReplica() {
+        Node chosen = null;
+        int seen = 0;
+        for (Node node : snapshot) {
+            if (!node.voter && servesWell(node) && ThreadLocalRandom.current().nextInt(++seen) == 0) chosen = node;
+        }
+        return chosen;
+    }
+
+    private static boolean servesWell(Node node) {
+        return node.member && node.isResponsive() && !node.isShunned();
+    }
+
     void reconsiderReader() {
         reader = null;
     }
@@ -88,9 +115,10 @@ final class Members {
     private int promise(Node node) {
         if (node.isDown()) return 0;
         return 1
-                + (node.isResponsive() ? 8 : 0)
-                + (node.isShunned() ? 0 : 4)
-                + (node.member ? 2 : 0)
+                + (node.isResponsive() ? 16 : 0)
+                + (node.isShunned() ? 0 : 8)
+                + (node.member ? 4 : 0)
+                + (node.voter ? 2 : 0)
                 + (node.equals(leader) ? 0 : 1);
     }
 
@@ -146,23 +174,21 @@ final class Members {
                 || status.history() == null
                 || !route.acceptHistory(status.history().toString())) return;
         Set<String> listed = new HashSet<>();
-        for (Member member : status.members()) {
+        List<Member> voters = status.members().stream().filter(Member::voter).toList();
+        for (Member member : voters) {
             if (member.grpcAddress().isEmpty()) continue;
             listed.add(member.grpcAddress());
-            at(member.grpcAddress()).voter = member.voter();
+            at(member.grpcAddress()).voter = true;
         }
         for (Node node : nodes.values()) node.member |= listed.contains(node.address);
-        if (!status.ready()
-                || listed.isEmpty()
-                || listed.size() < status.members().size()) return;
-
+        if (!status.ready() || listed.isEmpty() || listed.size() < voters.size()) return;
         for (Node node : all()) {
+            if (!node.voter) continue;
             node.member = listed.contains(node.address);
             if (node.member || seeds.contains(node.address) || node.equals(leader) || !node.isShunned()) continue;
-            nodes.remove(node.address);
-            snapshot = List.copyOf(nodes.values());
-            node.close("it has left the cluster");
+            forget(node, "it has left the cluster");
         }
+        renewReplicas(status);
         refreshIn(REFRESH_TICKS);
         // Choosing again gives a node that has returned, or joined, its share of the reads.
         reader = choose();
@@ -170,6 +196,39 @@ final class Members {
         for (Node node : nodes.values()) {
             if (node.member && node.voter) ping(node);
         }
+    }
+
+    /** Swaps out those that serve badly or are not in use, so that clients spread over a fleet as it grows and heals. */
+    private void renewReplicas(NodeStatus status) {
+        List<String> offered = status.members().stream()
+                .filter(member -> !member.voter())
+                .map(Member::grpcAddress)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(offered);
+        replicaReader = chooseReplica();
+        int kept = 0;
+        for (Node node : all()) {
+            if (node.voter || !node.member) continue;
+            boolean wanted = node.equals(replicaReader)
+                    || offered.contains(node.address)
+                    || route.feeds.stream().anyMatch(feed -> feed.isOn(node));
+            offered.remove(node.address);
+            if (wanted && servesWell(node)) kept++;
+            else if (seeds.contains(node.address)) node.member = false;
+            else forget(node, "another read replica takes its place");
+        }
+        for (String address : offered.subList(0, Math.max(0, Math.min(offered.size(), REPLICAS_KEPT - kept)))) {
+            Node node = at(address);
+            node.voter = false;
+            node.member = true;
+            ping(node);
+        }
+    }
+
+    private void forget(Node node, String why) {
+        nodes.remove(node.address);
+        snapshot = List.copyOf(nodes.values());
+        node.close(why);
     }
 
     private void refreshIn(int ticks) {

@@ -28,6 +28,9 @@ final class Node {
 
     boolean voter = true;
 
+    /** A position that it is known to have reached. */
+    long reached;
+
     Node(String address, Route route) {
         this.address = address;
         this.route = route;

@@ -52,6 +52,13 @@ final class ReadCall<T> extends Call<T> {
                 found -> found.head().value());
     }
 
+    ReadCall<T> hurriedTo(Consistency floor) {
+        hurriedTo = floor instanceof Consistency.AtLeast atLeast
+                ? atLeast.position().value()
+                : Long.MAX_VALUE;
+        return this;
+    }
+
     @Override
     void writeTo(Wire.Request.Builder builder) {
         request.accept(builder);

@@ -97,16 +97,27 @@ abstract class Route {
     }
 
     final CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {
+        return read(read, false, deadlineNanos);
+    }
+
+    final CompletableFuture<ReadResult> read(Read read, boolean hurried, long deadlineNanos) {
         try {
-            return submit(ReadCall.of(read.with(notGoingBack(read.consistency())), deadlineNanos));
+            Consistency floor = notGoingBack(read.consistency());
+            return submit(ReadCall.of(read.with(floor), deadlineNanos).hurriedTo(hurried ? floor : Consistency.ANY));
         } catch (InvalidRequestException invalid) {
             return CompletableFuture.failedFuture(invalid);
         }
     }
 
     final CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, long deadlineNanos) {
+        return lookUp(key, consistency, false, deadlineNanos);
+    }
+
+    final CompletableFuture<KeyLookup> lookUp(
+            String key, Consistency consistency, boolean hurried, long deadlineNanos) {
         try {
-            return submit(ReadCall.of(key, notGoingBack(consistency), deadlineNanos));
+            Consistency floor = notGoingBack(consistency);
+            return submit(ReadCall.of(key, floor, deadlineNanos).hurriedTo(hurried ? floor : Consistency.ANY));
         } catch (InvalidRequestException invalid) {
             return CompletableFuture.failedFuture(invalid);
         }

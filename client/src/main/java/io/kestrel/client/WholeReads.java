@@ -19,8 +19,12 @@ import java.util.concurrent.CompletableFuture;
 final class WholeReads implements Store {
     private final Route route;
 
-    WholeReads(Route route) {
+    private final boolean hurried;
+
+    /** @param hurried whether these are the reads of decisions */
+    WholeReads(Route route, boolean hurried) {
         this.route = route;
+        this.hurried = hurried;
     }
 
     @Override
@@ -30,12 +34,12 @@ final class WholeReads implements Store {
 
     @Override
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, long deadlineNanos) {
-        return route.lookUp(key, consistency, deadlineNanos);
+        return route.lookUp(key, consistency, hurried, deadlineNanos);
     }
 
     @Override
     public CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {
-        return route.read(read, deadlineNanos).thenCompose(first -> finish(read, first, 0, deadlineNanos));
+        return route.read(read, hurried, deadlineNanos).thenCompose(first -> finish(read, first, 0, deadlineNanos));
     }
 
     private CompletableFuture<ReadResult> finish(Read read, ReadResult result, int from, long deadlineNanos) {
@@ -59,7 +63,7 @@ final class WholeReads implements Store {
         events.addAll(page.events());
         if (!hasMore(selection, page)) return CompletableFuture.completedFuture(Matches.of(events, page.truncated()));
         Selection rest = rest(selection, page.events(), head);
-        return route.read(Read.of(rest).with(Consistency.atLeast(head)), deadlineNanos)
+        return route.read(Read.of(rest).with(Consistency.atLeast(head)), hurried, deadlineNanos)
                 .thenCompose(next -> follow(rest, next.first(), head, events, deadlineNanos));
     }
 

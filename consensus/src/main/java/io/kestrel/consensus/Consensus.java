@@ -78,6 +78,11 @@ public interface Consensus extends AutoCloseable {
     @Nullable
     Member leader();
 
+    /** Where appends and questions for the leader go from here. */
+    default @Nullable Member upstream() {
+        return leader();
+    }
+
     List<Member> members();
 
     /** Null until the cluster is founded and this node has heard so. */

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.log.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** Hears what was committed. Calls come in order from one thread; one that throws is fatal to the node. */
@@ -11,6 +12,11 @@ public interface Listener {
      * @param batch null for an entry that holds none
      */
     void onApply(long index, long term, byte @Nullable [] batch);
+
+    /** The same, for a batch whose hash has been checked already. */
+    default void onApplyChecked(long index, long term, Batch batch) {
+        onApply(index, term, batch.bytes());
+    }
 
     /** This node leads {@code term}, and everything from earlier terms has been applied. It may not be confirmed yet. After a failed handover it comes again for the same term, with earlier proposals perhaps still in flight. */
     void onLeaderStart(long term);

@@ -4,14 +4,20 @@ import io.kestrel.consensus.Listener;
 import io.kestrel.log.Batch;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.tree.Tree;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each committed batch into the applied log, and tells those who wait for it. The same on every node. */
-record Applier(LocalState state, Appends appends) implements Listener {
+record Applier(LocalState state, Appends appends, Tree tree) implements Listener {
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
-        if (batch == null) return;
-        if (state.applied().apply(index, Batch.parse(batch))) state.indexer().onApplied();
+        if (batch != null) onApplyChecked(index, term, Batch.parse(batch));
+        tree.onApplied(index);
+    }
+
+    @Override
+    public void onApplyChecked(long index, long term, Batch batch) {
+        if (state.applied().apply(index, batch)) state.indexer().onApplied();
         appends.onBatch(state.applied().head());
     }
 

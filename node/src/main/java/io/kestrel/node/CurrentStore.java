@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The store of whichever {@link Replica} the node runs now. One that has been stopped refuses every call. */
+/** The store of whichever {@link Assembly} the node runs now. One that has been stopped refuses every call. */
 record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {

@@ -50,6 +50,6 @@ public interface EventStore {
     @Nullable
     Member leader();
 
-    /** As in {@link #status}, without the cost of the rest. */
+    /** The voters, without the cost of the rest of {@link #status}. */
     List<Member> members();
 }

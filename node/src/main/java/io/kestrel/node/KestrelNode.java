@@ -6,14 +6,15 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.tree.ReplicaFile;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * One running node. It holds the data folder, and runs a {@link Replica} on it. Raft cannot take back what it has
- * applied, so when healing must set part of the log aside, the node replaces its replica with a fresh one.
+ * One running node. It holds the data folder, and runs an {@link Assembly} on it. Raft cannot take back what it has
+ * applied, so when healing must set part of the log aside, the node replaces its assembly with a fresh one.
  */
 public final class KestrelNode implements AutoCloseable {
     /** Where a node's committed entries come from. */
@@ -26,7 +27,7 @@ public final class KestrelNode implements AutoCloseable {
     private final FolderLock lock;
     private final Incidents incidents = new Incidents();
     private final AtomicBoolean replacing = new AtomicBoolean();
-    private volatile Replica replica;
+    private volatile Assembly assembly;
     private boolean closed;
 
     /** @throws StartupException with a message that says what to do */
@@ -42,49 +43,50 @@ public final class KestrelNode implements AutoCloseable {
         this.config = config;
         this.ordering = ordering;
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
+        ReplicaFile.inspect(config);
         lock = FolderLock.acquire(config.folder());
         try {
             synchronized (this) {
-                replica = Replica.start(config, ordering, incidents, this::refetchAfter, Long.MAX_VALUE);
+                assembly = Assembly.start(config, ordering, incidents, this::refetchAfter, Long.MAX_VALUE);
             }
         } catch (RuntimeException failure) {
-            Replica.closeAll(new ArrayDeque<>(List.of(lock)));
+            Assembly.closeAll(new ArrayDeque<>(List.of(lock)));
             throw failure;
         }
     }
 
     public EventStore store() {
-        return new CurrentStore(() -> replica.store());
+        return new CurrentStore(() -> assembly.store());
     }
 
     public Administration administration() {
-        return new NodeAdministration(() -> replica);
+        return new NodeAdministration(() -> assembly);
     }
 
     LocalState state() {
-        return replica.state();
+        return assembly.state();
     }
 
     /** A polite stop: refuses new calls, hands leadership over, and answers every call in progress. */
     @Override
     public synchronized void close() {
         closed = true;
-        replica.close();
-        Replica.closeAll(new ArrayDeque<>(List.of(lock)));
+        assembly.close();
+        Assembly.closeAll(new ArrayDeque<>(List.of(lock)));
     }
 
     private void refetchAfter(long index) {
         if (!replacing.compareAndSet(false, true)) return;
-        Thread.ofPlatform().name("kestrel-refetch").start(() -> replaceReplica(index));
+        Thread.ofPlatform().name("kestrel-refetch").start(() -> reassemble(index));
     }
 
-    private synchronized void replaceReplica(long keepThroughIndex) {
+    private synchronized void reassemble(long keepThroughIndex) {
         if (closed) return;
         try {
-            replica.close();
+            assembly.close();
             replacing.set(false);
             incidents.suffixSetAside();
-            replica = Replica.start(config, ordering, incidents, this::refetchAfter, keepThroughIndex);
+            assembly = Assembly.start(config, ordering, incidents, this::refetchAfter, keepThroughIndex);
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);
         }

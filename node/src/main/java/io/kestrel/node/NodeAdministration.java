@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-record NodeAdministration(Supplier<Replica> replica) implements Administration {
+record NodeAdministration(Supplier<Assembly> assembly) implements Administration {
     @Override
     public CompletableFuture<UUID> found() {
         return consensus().found();
@@ -35,10 +35,10 @@ record NodeAdministration(Supplier<Replica> replica) implements Administration {
 
     @Override
     public CompletableFuture<Verification> verify() {
-        return replica.get().healing().verify();
+        return assembly.get().healing().verify();
     }
 
     private Consensus consensus() {
-        return replica.get().consensus();
+        return assembly.get().consensus();
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.node.tree.TreeOptions;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.function.Consumer;
@@ -13,16 +14,28 @@ import org.slf4j.LoggerFactory;
  *
  * @param peer who this node is and where it listens for its peers
  * @param consensus its data folder and its fellow voters
+ * @param tree whether it is a read replica, and how many of those it feeds
  * @param clock stamps events. Nothing else depends on it.
  * @param onFatal hears of a failure after which this node cannot be trusted, and must stop it at once
  */
 public record NodeConfig(
-        PeerOptions peer, ConsensusOptions consensus, NodeSize size, InstantSource clock, Consumer<Throwable> onFatal) {
+        PeerOptions peer,
+        ConsensusOptions consensus,
+        TreeOptions tree,
+        NodeSize size,
+        InstantSource clock,
+        Consumer<Throwable> onFatal) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeConfig.class);
     private static final int FATAL_EXIT_CODE = 70;
 
     public static NodeConfig of(PeerOptions peer, ConsensusOptions consensus) {
-        return new NodeConfig(peer, consensus, NodeSize.forThisProcess(), InstantSource.system(), NodeConfig::halt);
+        return new NodeConfig(
+                peer,
+                consensus,
+                TreeOptions.VOTER,
+                NodeSize.forThisProcess(),
+                InstantSource.system(),
+                NodeConfig::halt);
     }
 
     public String id() {
@@ -34,19 +47,23 @@ public record NodeConfig(
     }
 
     public NodeConfig withConsensus(ConsensusOptions options) {
-        return new NodeConfig(peer, options, size, clock, onFatal);
+        return new NodeConfig(peer, options, tree, size, clock, onFatal);
+    }
+
+    public NodeConfig withTree(TreeOptions options) {
+        return new NodeConfig(peer, consensus, options, size, clock, onFatal);
     }
 
     public NodeConfig withSize(NodeSize newSize) {
-        return new NodeConfig(peer, consensus, newSize, clock, onFatal);
+        return new NodeConfig(peer, consensus, tree, newSize, clock, onFatal);
     }
 
     public NodeConfig withClock(InstantSource newClock) {
-        return new NodeConfig(peer, consensus, size, newClock, onFatal);
+        return new NodeConfig(peer, consensus, tree, size, newClock, onFatal);
     }
 
     public NodeConfig withOnFatal(Consumer<Throwable> handler) {
-        return new NodeConfig(peer, consensus, size, clock, handler);
+        return new NodeConfig(peer, consensus, tree, size, clock, handler);
     }
 
     /** No shutdown hook runs: a polite stop would go on writing to a disk, or from a state, that has just failed. */

@@ -34,6 +34,10 @@ public record NodeSize(
                 .withMemoryBytes(Math.min(heapBytes / 8, 1024L * MIB))
                 .withCacheBytes(heapBytes < 256 * MIB ? heapBytes / 12 : heapBytes / 4)
                 .withThreads(Math.clamp(cores / 4, 1, 3));
+        // A small node shares its machine with many others, and must cost next to nothing when idle.
+        LogOptions log = heapBytes < 128 * MIB
+                ? LogOptions.defaults().withScrubbing(MIB, Duration.ofMinutes(1))
+                : LogOptions.defaults();
         CommitTuning commit = new CommitTuning(
                 WindowSize.of(Math.clamp(heapBytes >> 11, 1 << 14, 1 << 21)),
                 Math.min(heapBytes / 16, 256L * MIB),
@@ -43,7 +47,7 @@ public record NodeSize(
                 Math.clamp(heapBytes >> 13, 4096, 200_000));
         return new NodeSize(
                 // The offsets of the newest few segments are on the heap.
-                LogOptions.defaults().withSegmentBytes(Math.clamp(heapBytes / 16, 4 * MIB, 128 * MIB)),
+                log.withSegmentBytes(Math.clamp(heapBytes / 16, 4 * MIB, 128 * MIB)),
                 index,
                 commit,
                 Math.min(heapBytes / 32, 32L * MIB),

@@ -9,14 +9,17 @@ import io.kestrel.node.commit.Appends;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.tree.Tree;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what the parts of a node know about it. */
 record StatusReport(
         String id,
         Consensus consensus,
+        Tree tree,
         Healing healing,
         LocalState state,
         Appends appends,
@@ -33,7 +36,8 @@ record StatusReport(
                 consensus.term(),
                 consensus.history(),
                 waitingFor(ready),
-                consensus.members(),
+                Stream.concat(consensus.members().stream(), tree.someReplicas().stream())
+                        .toList(),
                 details());
     }
 
@@ -51,6 +55,7 @@ record StatusReport(
         details.put("indexHead", indexHead());
         details.put("indexRebuilds", state.indexer().rebuilds());
         details.put("healing", healing.details());
+        details.put("tree", tree.details());
         details.put("waitingAppendBytes", appends.waitingBytes());
         details.put("subscriptions", subscriptions.count());
         details.put("hottestTags", appends.hottestTags());

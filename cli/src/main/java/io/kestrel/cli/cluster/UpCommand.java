@@ -50,6 +50,7 @@ public final class UpCommand implements Callable<Integer> {
     public static final int DEFAULT_BASE_PORT = 50_051;
     private static final int DEFAULT_NODES = 3;
     private static final int MOST_NODES = 9;
+    private static final int MOST_REPLICAS = 1_000;
     private static final Duration STARTUP_LIMIT = Duration.ofMinutes(5);
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
 
@@ -58,7 +59,8 @@ public final class UpCommand implements Callable<Integer> {
     Integer nodes;
 
     @Option(names = "--replicas", paramLabel = "N", description = "The number of read replicas. Default: 0.")
-    int replicas;
+    @Nullable
+    Integer replicas;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Holds the nodes' data and logs. Default: ./data.")
     Path dir = Path.of(DEFAULT_DIR);
@@ -97,18 +99,24 @@ public final class UpCommand implements Callable<Integer> {
         int port = Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT);
         if (count < 1 || count > MOST_NODES)
             throw CommandFailure.invalid("--nodes must be from 1 to " + MOST_NODES + ". Use 1, 3 or 5.");
-        if (replicas != 0) throw CommandFailure.invalid("This version has no read replicas. Leave out --replicas.");
-        int highestBase = 65_536 - 3 * count;
+        int readers = Objects.requireNonNullElse(replicas, 0);
+        if (readers < 0 || readers > MOST_REPLICAS)
+            throw CommandFailure.invalid("--replicas must be from 0 to " + MOST_REPLICAS + ".");
+        int highestBase = 65_536 - 3 * (count + readers);
         if (port < 0 || port > highestBase)
             throw CommandFailure.invalid("--base-port must be from 0 to " + highestBase + ".");
-        return ClusterOptions.in(dir).nodes(count).basePort(port).detached(detach);
+        return ClusterOptions.in(dir)
+                .nodes(count)
+                .replicas(readers)
+                .basePort(port)
+                .detached(detach);
     }
 
     private void requireEmpty() {
         if (!Files.exists(dir)) return;
         try (Stream<Path> entries = Files.list(dir)) {
             // Other files are harmless, but a node's folder means a cluster whose description has been lost.
-            if (entries.noneMatch(entry -> entry.getFileName().toString().matches("n[0-9]+"))) return;
+            if (entries.noneMatch(entry -> entry.getFileName().toString().matches("[nr][0-9]+"))) return;
         } catch (IOException e) {
             throw CommandFailure.invalid(dir + " is no folder that can be read. Choose another with --dir.");
         }
@@ -125,10 +133,19 @@ public final class UpCommand implements Callable<Integer> {
                     "The cluster in " + dir + " is running already. Stop it first with 'kestrel down --dir " + dir
                             + "'.");
         }
-        if (nodes != null && nodes != earlier.nodes().size()) {
+        long earlierReplicas = earlier.nodes().stream()
+                .filter(node -> NodeSpec.isReplica(node.id()))
+                .count();
+        if (replicas != null && replicas != earlierReplicas) {
+            throw CommandFailure.invalid(
+                    "The cluster in %s has %d read replicas. Leave out --replicas to resume it, or choose another folder with --dir."
+                            .formatted(dir, earlierReplicas));
+        }
+        long earlierVoters = earlier.nodes().size() - earlierReplicas;
+        if (nodes != null && nodes != earlierVoters) {
             throw CommandFailure.invalid(
                     "The cluster in %s has %d nodes. Leave out --nodes to resume it, or choose another folder with --dir."
-                            .formatted(dir, earlier.nodes().size()));
+                            .formatted(dir, earlierVoters));
         }
         int earlierPort = NodeSpec.port(earlier.nodes().getFirst().grpc());
         if (basePort != null && basePort != 0 && basePort != earlierPort) {

@@ -7,8 +7,10 @@ import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.model.Member;
 import io.kestrel.node.NodeConfig;
+import io.kestrel.node.tree.TreeOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -66,6 +68,28 @@ final class NodeOptions {
                     "The founding voters and their peer addresses. A node that is not among them waits for 'kestrel member add'. Default: this node alone.")
     @Nullable
     Map<String, Address> voters;
+
+    @Option(
+            names = "--replica-of",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description =
+                    "Makes this a read replica. Give the peer address of any member, or of several; it finds its own parent.")
+    @Nullable
+    List<Address> replicaOf;
+
+    @Option(
+            names = "--fan-out",
+            paramLabel = "N",
+            description =
+                    "How many read replicas a read replica feeds at most. A follower feeds half as many. Default: ${DEFAULT-VALUE}.")
+    int fanOut = TreeOptions.VOTER.fanOut();
+
+    @Option(
+            names = "--feed-pace-ms",
+            paramLabel = "MILLIS",
+            description = "A read replica asks a voter for new events at most this often. Default: ${DEFAULT-VALUE}.")
+    int feedPaceMillis = (int) TreeOptions.VOTER.pace().toMillis();
 
     @Option(
             names = "--advertise-peer",
@@ -129,8 +153,9 @@ final class NodeOptions {
                 self.toString(),
                 reachable(advertisedGrpc, grpc, self),
                 reachable(advertisedHttp, http, self),
-                true);
+                replicaOf == null);
         return NodeConfig.of(PeerOptions.of(cluster, member, peer.toString()), consensus(self))
+                .withTree(tree())
                 .withSize(sizes.size());
     }
 
@@ -139,7 +164,25 @@ final class NodeOptions {
         return eventLoops == null ? options : options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
     }
 
+    private TreeOptions tree() {
+        return new TreeOptions(
+                replicaOf == null
+                        ? List.of()
+                        : replicaOf.stream().map(Address::toString).toList(),
+                atLeast(1, "--fan-out", fanOut),
+                Duration.ofMillis(atLeast(0, "--feed-pace-ms", feedPaceMillis)));
+    }
+
     private ConsensusOptions consensus(Address self) {
+        if (replicaOf != null) {
+            if (voters != null)
+                throw CommandFailure.invalid(
+                        "A read replica learns who votes by itself. Leave out --voters, or --replica-of.");
+            // Until it has learnt the voters, it repairs its log from the members that it was given.
+            Map<String, String> members = new TreeMap<>();
+            replicaOf.forEach(address -> members.put(address.toString(), address.toString()));
+            return ConsensusOptions.of(data.toAbsolutePath(), members);
+        }
         Map<String, String> founders = new TreeMap<>();
         Objects.requireNonNullElse(voters, Map.of(id, self)).forEach((voter, address) -> {
             requireName("Each id in --voters", voter);

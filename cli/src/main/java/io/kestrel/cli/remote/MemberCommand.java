@@ -9,8 +9,11 @@ import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.Output;
 import io.kestrel.cli.Table;
 import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.TreeStatus;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,7 +35,10 @@ public final class MemberCommand {
     private static final String START_FIRST =
             "Start the new node first, on an empty folder, with the same --cluster as the others.";
 
-    @Command(name = "list", sortOptions = false, description = "Show the members and their addresses.")
+    @Command(
+            name = "list",
+            sortOptions = false,
+            description = "Show the voters, and each read replica's parent, depth and lag in events.")
     void list(@Mixin Connection connection, @Mixin Output output) {
         Survey survey = Survey.of(connection);
         output.result(() -> describe(survey), () -> toJson(survey));
@@ -72,7 +78,7 @@ public final class MemberCommand {
             @Mixin Connection connection,
             @Mixin Output output) {
         if (oldId.equals(newId)) throw CommandFailure.invalid("The new node needs an id of its own.");
-        List<Member> members = Survey.of(connection).members();
+        List<Member> members = Survey.of(connection).voters();
         if (members.stream().noneMatch(member -> member.id().equals(oldId))) {
             throw CommandFailure.invalid(oldId + " is not a member. Nothing was changed. See 'kestrel member list'.");
         }
@@ -140,7 +146,7 @@ public final class MemberCommand {
 
     private static String describe(Survey survey) {
         var table = new Table("NODE", "STATE", "PEER", "GRPC", "HTTP");
-        for (Member member : survey.members()) {
+        for (Member member : survey.voters()) {
             table.add(
                     member.id(),
                     state(survey, member),
@@ -148,13 +154,25 @@ public final class MemberCommand {
                     member.grpcAddress(),
                     member.httpAddress());
         }
-        return table.toString();
+        if (survey.replicas().isEmpty()) return table.toString();
+        var replicas = new Table("REPLICA", "STATE", "GRPC", "PARENT", "DEPTH", "LAG");
+        for (NodeStatus status : survey.replicas()) {
+            TreeStatus place = TreeStatus.of(status);
+            replicas.add(
+                    status.node(),
+                    status.ready() ? "ready" : "not ready",
+                    survey.addressOf(status.node()).orElse("?"),
+                    Objects.requireNonNullElse(place.parent(), "-"),
+                    place.depth(),
+                    survey.lagOf(status));
+        }
+        return table + "\n\n" + replicas;
     }
 
     private static JsonNode toJson(Survey survey) {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         ArrayNode members = json.putArray("members");
-        for (Member member : survey.members()) {
+        for (Member member : survey.voters()) {
             members.addObject()
                     .put("id", member.id())
                     .put("voter", member.voter())
@@ -162,6 +180,17 @@ public final class MemberCommand {
                     .put("peer", member.peerAddress())
                     .put("grpc", member.grpcAddress())
                     .put("http", member.httpAddress());
+        }
+        ArrayNode replicas = json.putArray("replicas");
+        for (NodeStatus status : survey.replicas()) {
+            TreeStatus place = TreeStatus.of(status);
+            replicas.addObject()
+                    .put("id", status.node())
+                    .put("ready", status.ready())
+                    .put("grpc", survey.addressOf(status.node()).orElse(null))
+                    .put("parent", place.parent())
+                    .put("depth", place.depth())
+                    .put("lagEvents", survey.lagOf(status));
         }
         return json;
     }

@@ -50,7 +50,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 status.term(),
                                 status.head()),
                         () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-")));
-        for (Member member : survey.members()) {
+        for (Member member : survey.voters()) {
             if (member.grpcAddress().isEmpty() && survey.statusOf(member.id()).isEmpty())
                 table.add(member.id(), "?", "not heard from", "no", "-", "-");
         }
@@ -90,7 +90,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static String idAt(Survey survey, String address) {
-        return survey.members().stream()
+        return survey.voters().stream()
                 .filter(member -> member.grpcAddress().equals(address))
                 .map(Member::id)
                 .findAny()

@@ -6,13 +6,16 @@ import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.TreeStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * What each node says about itself: those at the given addresses, and the members that they know.
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record Survey(Map<String, Optional<NodeStatus>> answers) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final int MOST_AT_ONCE = 64;
 
     static Survey of(Connection connection) {
         Duration timeout = connection.timeoutOr(TIMEOUT);
@@ -28,12 +32,8 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
         var survey = new Survey(answers);
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
             answers.putAll(ask(runtime, connection.addresses(), timeout));
-            List<String> others = survey.members().stream()
-                    .filter(member -> survey.statusOf(member.id()).isEmpty())
-                    .map(Member::grpcAddress)
-                    .filter(address -> !address.isEmpty() && !answers.containsKey(address))
-                    .toList();
-            answers.putAll(ask(runtime, others, timeout));
+            for (List<String> next = survey.notYetAsked(); !next.isEmpty(); next = survey.notYetAsked())
+                answers.putAll(ask(runtime, next, timeout));
         }
         if (survey.statuses().isEmpty()) {
             throw new CommandFailure(
@@ -42,6 +42,36 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
                             + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect.");
         }
         return survey;
+    }
+
+    /** No node knows all read replicas, so they are found by walking down their tree. */
+    private List<String> notYetAsked() {
+        Set<String> heard = statuses().stream().map(NodeStatus::node).collect(Collectors.toSet());
+        Map<String, String> named = new LinkedHashMap<>();
+        voters().forEach(voter -> named.put(voter.id(), voter.grpcAddress()));
+        statuses().forEach(status -> named.putAll(TreeStatus.of(status).children()));
+        named.keySet().removeAll(heard);
+        return named.values().stream()
+                .filter(address -> !address.isEmpty() && !answers.containsKey(address))
+                .distinct()
+                .limit(MOST_AT_ONCE)
+                .toList();
+    }
+
+    /** The read replicas that answered, shallowest first. */
+    List<NodeStatus> replicas() {
+        return statuses().stream()
+                .filter(status -> status.role() == NodeStatus.Role.REPLICA)
+                .sorted(Comparator.comparingLong(
+                                (NodeStatus status) -> TreeStatus.of(status).depth())
+                        .thenComparing(NodeStatus::node))
+                .toList();
+    }
+
+    /** In events. The nodes were asked at slightly different times, so it is rough. */
+    long lagOf(NodeStatus status) {
+        return Math.max(
+                0, bestInformed().orElse(status).head().value() - status.head().value());
     }
 
     List<NodeStatus> statuses() {
@@ -64,13 +94,15 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
     /** The node whose word counts most: the newest leader if there is one. */
     Optional<NodeStatus> bestInformed() {
         return statuses().stream()
-                .max(Comparator.comparing(NodeStatus::ready)
+                .max(Comparator.comparing((NodeStatus status) -> status.role() != NodeStatus.Role.REPLICA)
+                        .thenComparing(NodeStatus::ready)
                         .thenComparingLong(NodeStatus::term)
                         .thenComparing(status -> status.role() == NodeStatus.Role.LEADER));
     }
 
-    List<Member> members() {
+    List<Member> voters() {
         return bestInformed().map(NodeStatus::members).orElse(List.of()).stream()
+                .filter(Member::voter)
                 .map(this::withAddresses)
                 .toList();
     }

@@ -111,7 +111,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private boolean checkCluster() {
         Survey survey = Survey.of(connection);
         var ids = new TreeSet<String>();
-        survey.members().forEach(member -> ids.add(member.id()));
+        survey.voters().forEach(member -> ids.add(member.id()));
         survey.statuses().forEach(status -> ids.add(status.node()));
         boolean sound = true;
         for (String id : ids) {

@@ -150,6 +150,14 @@ public final class PeerNetwork implements AutoCloseable {
         return connection.call(requireService(service), request, timeout);
     }
 
+    /** Ends a connection now that would otherwise stay until it has been idle for long. Its calls fail. */
+    public void hangUp(String peerAddress, Lane lane) {
+        outgoing.forEach((route, connection) -> {
+            if (route.address.equals(peerAddress) && route.lane == lane && outgoing.remove(route, connection))
+                connection.close("no longer needed");
+        });
+    }
+
     /** From now on, talks only to nodes of this history and to those that have none yet. Consensus calls it on voters. */
     public void setHistory(UUID history) {
         this.history = history;

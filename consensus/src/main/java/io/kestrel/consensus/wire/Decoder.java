@@ -32,9 +32,13 @@ public final class Decoder {
     }
 
     public String text() {
+        return new String(bytes(), StandardCharsets.UTF_8);
+    }
+
+    public byte[] bytes() {
         byte[] bytes = new byte[count()];
         buffer.get(bytes);
-        return new String(bytes, StandardCharsets.UTF_8);
+        return bytes;
     }
 
     public @Nullable UUID optionalUuid() {

@@ -28,7 +28,10 @@ public final class Encoder {
     }
 
     public Encoder text(String value) {
-        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        return bytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public Encoder bytes(byte[] bytes) {
         room(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
         return this;
     }

@@ -68,6 +68,23 @@ public final class JvmFlags {
         return List.copyOf(flags);
     }
 
+    /** For a process that must stay within 200 MiB, and share its cores with dozens of others. */
+    public static List<String> small() {
+        List<String> flags = new ArrayList<>(required());
+        flags.addAll(List.of(
+                "-Xms24m",
+                "-Xmx72m",
+                "-Xmn12m",
+                "-XX:+UseSerialGC",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=2",
+                // Netty would otherwise take memory 4 MiB at a time for each of its threads.
+                "-Dio.netty.allocator.maxOrder=5",
+                "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=5"));
+        return List.copyOf(flags);
+    }
+
     private static long memoryMib() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / MIB;
     }

@@ -35,23 +35,21 @@ public final class LocalCluster implements AutoCloseable {
         if (earlier.isPresent()) {
             ClusterFile file = earlier.get();
             for (ClusterFile.Node node : file.nodes()) {
-                nodes.add(newNode(
-                        node.id(),
-                        node.grpc(),
-                        node.http(),
-                        node.peer(),
-                        file.nodes().size()));
+                nodes.add(newNode(node.id(), node.grpc(), node.http(), node.peer(), (int) file.nodes().stream()
+                        .filter(other -> !NodeSpec.isReplica(other.id()))
+                        .count()));
             }
             name = file.cluster();
             foundingVoters = file.voters();
             founded = file.founded();
         } else {
-            for (int i = 0; i < options.nodes(); i++) nodes.add(newNode(i));
+            for (int i = 0; i < options.nodes(); i++) nodes.add(newNode("n", i));
             name = "local-"
                     + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
             foundingVoters = nodes.stream()
                     .map(node -> node.id() + "=" + node.spec().advertisedPeer())
                     .collect(Collectors.joining(","));
+            for (int i = 0; i < options.replicas(); i++) nodes.add(newNode("r", options.nodes() + i));
         }
     }
 
@@ -86,7 +84,15 @@ public final class LocalCluster implements AutoCloseable {
         return List.copyOf(nodes);
     }
 
-    /** Ids are n1, n2 and so on. */
+    public List<LocalNode> voters() {
+        return nodes.stream().filter(node -> !node.spec().isReplica()).toList();
+    }
+
+    public List<LocalNode> replicas() {
+        return nodes.stream().filter(node -> node.spec().isReplica()).toList();
+    }
+
+    /** See {@link NodeSpec#isReplica} for the ids. */
     public LocalNode node(String id) {
         return nodes.stream()
                 .filter(node -> node.id().equals(id))
@@ -142,7 +148,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The ready node that claims to lead in the highest term, if any does right now. */
     public Optional<LocalNode> findLeader() {
-        return nodes.stream()
+        return voters().stream()
                 .flatMap(node -> node.status().stream())
                 .filter(status -> status.ready() && status.role() == NodeStatus.Role.LEADER)
                 .max(Comparator.comparingLong(NodeStatus::term))
@@ -155,17 +161,30 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public List<LocalNode> followers() {
-        return allBut(leader());
+        return allBut(leader()).stream()
+                .filter(node -> !node.spec().isReplica())
+                .toList();
     }
 
     /** Starts one more node on an empty disk. It waits until it is made a member. */
     public LocalNode addNode() {
+        return add("n");
+    }
+
+    /** Starts one more read replica on an empty disk. */
+    public LocalNode addReplica() {
+        return add("r");
+    }
+
+    private LocalNode add(String prefix) {
         LocalNode node;
         synchronized (this) {
-            node = newNode(nodes.stream()
-                    .mapToInt(other -> other.spec().number())
-                    .max()
-                    .orElse(0));
+            node = newNode(
+                    prefix,
+                    nodes.stream()
+                            .mapToInt(other -> other.spec().number())
+                            .max()
+                            .orElse(0));
             nodes.add(node);
         }
         node.start();
@@ -228,8 +247,8 @@ public final class LocalCluster implements AutoCloseable {
     private boolean tryToFound(AtomicReference<String> refusal) {
         requireNoneEnded();
         List<NodeStatus> statuses =
-                nodes.stream().flatMap(node -> node.status().stream()).toList();
-        if (statuses.size() < nodes.size()) return false;
+                voters().stream().flatMap(node -> node.status().stream()).toList();
+        if (statuses.size() < voters().size()) return false;
         if (statuses.stream().allMatch(status -> status.history() != null)) return true;
         try {
             NodeHttp.Answer answer = nodes.getFirst().http().post("/v1/admin/init", "{}");
@@ -245,9 +264,13 @@ public final class LocalCluster implements AutoCloseable {
         nodes.stream().filter(LocalNode::endedByItself).forEach(LocalNode::requireAlive);
     }
 
-    private LocalNode newNode(int index) {
+    private LocalNode newNode(String prefix, int index) {
         return newNode(
-                "n" + (index + 1), address(3 * index), address(3 * index + 1), address(3 * index + 2), options.nodes());
+                prefix + (index + 1),
+                address(3 * index),
+                address(3 * index + 1),
+                address(3 * index + 2),
+                options.nodes());
     }
 
     private LocalNode newNode(String id, String grpc, String http, String peer, int clusterSize) {
@@ -259,7 +282,7 @@ public final class LocalCluster implements AutoCloseable {
                 peer,
                 peer,
                 List.of(),
-                options.jvmFlags().apply(clusterSize),
+                NodeSpec.isReplica(id) ? JvmFlags.small() : options.jvmFlags().apply(clusterSize),
                 NodeSpec.MAIN_CLASS,
                 List.of());
         return new LocalNode(this, options.customiser().apply(spec));

@@ -34,6 +34,15 @@ public record NodeSpec(
         arguments = List.copyOf(arguments);
     }
 
+    /** Voters are n1, n2 and so on. Read replicas go on counting, as r4, r5. */
+    public static boolean isReplica(String id) {
+        return id.startsWith("r");
+    }
+
+    public boolean isReplica() {
+        return isReplica(id);
+    }
+
     /** The 3 of {@code n3}. */
     public int number() {
         return Integer.parseInt(id.substring(1));
@@ -90,7 +99,8 @@ public record NodeSpec(
         command.addAll(List.of("--id", id, "--cluster", cluster, "--data", dataDir.toString()));
         command.addAll(List.of("--grpc", grpc, "--http", http, "--peer", peer));
         if (!advertisedPeer.equals(peer)) command.addAll(List.of("--advertise-peer", advertisedPeer));
-        command.addAll(List.of("--voters", voters));
+        command.addAll(
+                isReplica() ? List.of("--replica-of", voters.replaceAll("[^,=]*=", "")) : List.of("--voters", voters));
         command.addAll(arguments);
         return List.copyOf(command);
     }

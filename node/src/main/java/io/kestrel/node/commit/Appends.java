@@ -6,6 +6,7 @@ import io.kestrel.log.ChainHead;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Group;
 import io.kestrel.node.Caller;
+import io.kestrel.node.PeerServices;
 import io.kestrel.node.read.FreshHeads;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
@@ -59,7 +60,11 @@ public final class Appends implements AutoCloseable {
 
         Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines());
         this.doorman = new Doorman(state.indexed(), freshHeads, answers, workers.failures(), forwarder::forward);
-        forwarder.serve((group, caller) -> accept(group, caller, pending -> pending.giveUp(Unavailable.noLeader())));
+        // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
+        forwarder.serve(PeerServices.RELAYED_APPEND, (group, caller) -> accept(group, caller, forwarder::forward));
+        forwarder.serve(
+                PeerServices.APPEND,
+                (group, caller) -> accept(group, caller, pending -> pending.giveUp(Unavailable.noLeader())));
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {

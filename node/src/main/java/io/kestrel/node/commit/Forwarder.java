@@ -24,7 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
-/** Carries an append from a follower to the leader. Calls that are ready together share a write. */
+/** Carries an append from a follower to the leader, or from a read replica to its parent. Calls that are ready together share a write. */
 final class Forwarder {
     private static final int HEADER_BYTES = 2 * Long.BYTES;
 
@@ -43,8 +43,9 @@ final class Forwarder {
 
     void forward(PendingAppend pending) {
         long term = consensus.term();
-        Member leader = consensus.leader();
-        if (leader == null || consensus.role() == NodeStatus.Role.LEADER) {
+        Member upstream = consensus.upstream();
+        NodeStatus.Role role = consensus.role();
+        if (upstream == null || role == NodeStatus.Role.LEADER) {
             pending.giveUp(Unavailable.noLeader());
             return;
         }
@@ -52,7 +53,8 @@ final class Forwarder {
         byte[] request = encode(pending.group, pending.caller.client() ^ clientSalt, nanosLeft);
         if (!pending.letGo()) return;
 
-        network.call(leader.peerAddress(), PeerServices.APPEND, request, Duration.ofNanos(Math.max(1, nanosLeft)))
+        int service = role == NodeStatus.Role.REPLICA ? PeerServices.RELAYED_APPEND : PeerServices.APPEND;
+        network.call(upstream.peerAddress(), service, request, Duration.ofNanos(Math.max(1, nanosLeft)))
                 .thenApply(Forwarder::decodeAnswers)
                 .whenComplete((answers, failure) -> {
                     if (failure == null) pending.complete(answers);
@@ -64,9 +66,9 @@ final class Forwarder {
         deadlines.watch(new LeaderWatch(pending, term));
     }
 
-    /** The leader's side. An append is never passed on twice, so it cannot go round in circles. */
-    void serve(BiFunction<Group, Caller, CompletableFuture<List<AppendResult>>> appendHere) {
-        network.serve(PeerServices.APPEND, request -> {
+    /** The receiving side. */
+    void serve(int service, BiFunction<Group, Caller, CompletableFuture<List<AppendResult>>> appendHere) {
+        network.serve(service, request -> {
             ByteBuffer in = ByteBuffer.wrap(request);
             Caller caller = Caller.within(in.getLong(), Duration.ofNanos(in.getLong()));
             try {

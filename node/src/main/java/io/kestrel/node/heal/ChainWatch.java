@@ -3,6 +3,7 @@ package io.kestrel.node.heal;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.Fingerprint;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.node.work.Loop;
 import java.util.Collection;
 import java.util.Comparator;
@@ -63,6 +64,7 @@ final class ChainWatch {
             if (judge(broken - 1) == Verdict.AGREED) judge(broken);
             return BEFORE_CONFIRMATION_NANOS;
         }
+        if (consensus.role() == NodeStatus.Role.REPLICA) return trustParent();
         if (!consensus.confirmed()) {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
             if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) judge(log.lastIndex());
@@ -75,6 +77,14 @@ final class ChainWatch {
         if (verdict == Verdict.AGREED && own != null) agreedAt = own;
         if (verdict == Verdict.DISPUTED) agreedAt = null;
         return isAgreed() ? ROUTINE_NANOS : SOON_NANOS;
+    }
+
+    /** A read replica's parent compares hashes with it at every delivery, which spares the voters a fleet's questions. */
+    private long trustParent() {
+        boolean confirmed = consensus.confirmed();
+        if (!confirmed) agreedAt = null;
+        else log.repair().readableFingerprint(consensus.durableIndex()).ifPresent(own -> agreedAt = own);
+        return isAgreed() ? ROUTINE_NANOS : BEFORE_CONFIRMATION_NANOS;
     }
 
     private Verdict judge(long index) {

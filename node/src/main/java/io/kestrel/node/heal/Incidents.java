@@ -23,7 +23,7 @@ public final class Incidents {
     }
 
     /** A report that is among the recent ones is not made again, since most come from loops that retry. */
-    synchronized void report(String text) {
+    public synchronized void report(String text) {
         if (reports.contains(text)) return;
         LOG.warn("{}", text);
         reports.addLast(text);

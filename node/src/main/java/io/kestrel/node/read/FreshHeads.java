@@ -3,6 +3,7 @@ package io.kestrel.node.read;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.node.Caller;
 import io.kestrel.node.PeerServices;
 import io.kestrel.node.state.AppliedLog;
@@ -40,18 +41,29 @@ public final class FreshHeads {
         this.deadlines = deadlines;
 
         network.serve(PeerServices.FRESH_HEAD, _ -> confirmHere().thenApply(FreshHead::encode));
+        network.serve(PeerServices.RELAYED_FRESH_HEAD, _ -> shared().thenApply(FreshHead::encode));
     }
 
     public CompletableFuture<FreshHead> get(Caller caller) {
-        CompletableFuture<FreshHead> shared = isLeader() ? confirmHere() : joinNextQuestion();
+
         CompletableFuture<FreshHead> own =
-                shared.exceptionallyCompose(_ -> CompletableFuture.failedFuture(Unavailable.noLeader()));
+                shared().exceptionallyCompose(_ -> CompletableFuture.failedFuture(Unavailable.noLeader()));
         return deadlines.limit(own, caller.deadlineNanos(), Unavailable::noLeader);
     }
 
     /** See {@link FreshHead#queuedContests()}. */
     public void announceQueued(Set<Integer> contests) {
         queuedContests = contests;
+    }
+
+    /** A read replica's question. Its parent shares it like a client's, so it too leaves only after it has arrived. */
+    public static CompletableFuture<FreshHead> askParent(PeerNetwork network, Member parent) {
+        return network.call(parent.peerAddress(), PeerServices.RELAYED_FRESH_HEAD, new byte[0], CALL_TIMEOUT)
+                .thenApply(FreshHead::decode);
+    }
+
+    private CompletableFuture<FreshHead> shared() {
+        return isLeader() ? confirmHere() : joinNextQuestion();
     }
 
     private boolean isLeader() {
@@ -94,16 +106,20 @@ public final class FreshHeads {
         });
     }
 
+    private CompletableFuture<FreshHead> ask(Member upstream) {
+        if (consensus.role() == NodeStatus.Role.REPLICA) return askParent(network, upstream);
+        if (upstream.id().equals(self)) return confirmHere();
+        return network.call(upstream.peerAddress(), PeerServices.FRESH_HEAD, new byte[0], CALL_TIMEOUT)
+                .thenApply(FreshHead::decode);
+    }
+
     private CompletableFuture<FreshHead> askLeader() {
-        Member leader = consensus.leader();
-        if (leader == null) {
+        Member upstream = consensus.upstream();
+        if (upstream == null) {
             // Failing on the sweeper's thread keeps a crowd of callers from making askNext recurse without end.
             return deadlines.limit(new CompletableFuture<>(), System.nanoTime(), Unavailable::noLeader);
         }
-        CompletableFuture<FreshHead> answer = leader.id().equals(self)
-                ? confirmHere()
-                : network.call(leader.peerAddress(), PeerServices.FRESH_HEAD, new byte[0], CALL_TIMEOUT)
-                        .thenApply(FreshHead::decode);
+        CompletableFuture<FreshHead> answer = ask(upstream);
         long term = consensus.term();
         deadlines.watch(_ -> {
             // A frozen leader never answers, and later questions must not wait for it once it has been replaced.

@@ -17,6 +17,9 @@ import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
+import io.kestrel.node.tree.ReadReplica;
+import io.kestrel.node.tree.ReplicaFile;
+import io.kestrel.node.tree.Tree;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
 import java.util.ArrayDeque;
@@ -25,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's copy of the store at work. It puts the parts together, and takes them apart again in the opposite order. */
-final class Replica implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+final class Assembly implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
 
     private final Deque<AutoCloseable> parts;
     private final Consensus consensus;
@@ -35,7 +38,7 @@ final class Replica implements AutoCloseable {
     private final EventStore store;
 
     /** @param keepThroughIndex the log is first set aside from the entry after this */
-    static Replica start(
+    static Assembly start(
             NodeConfig config,
             KestrelNode.Ordering ordering,
             Incidents incidents,
@@ -43,14 +46,14 @@ final class Replica implements AutoCloseable {
             long keepThroughIndex) {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new Replica(config, ordering, incidents, remedy, keepThroughIndex, parts);
+            return new Assembly(config, ordering, incidents, remedy, keepThroughIndex, parts);
         } catch (RuntimeException failure) {
             closeAll(parts);
             throw failure;
         }
     }
 
-    private Replica(
+    private Assembly(
             NodeConfig config,
             KestrelNode.Ordering ordering,
             Incidents incidents,
@@ -61,12 +64,16 @@ final class Replica implements AutoCloseable {
         NodeSize size = config.size();
 
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
-        Consensus.checkFolder(config.consensus(), network);
+        boolean follows = config.tree().isReadReplica();
+        if (follows) ReplicaFile.inspect(config).checkHistory(network);
+        else Consensus.checkFolder(config.consensus(), network);
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
         log.setAsideAfter(keepThroughIndex);
         healing = own(new Healing(config, log, network, incidents, remedy));
-        consensus = own(healing.onceReadable(() -> ordering.open(config.consensus(), log, network, config.onFatal())));
+        consensus = own(healing.onceReadable(() -> follows
+                ? new ReadReplica(config, log, network, incidents, remedy)
+                : ordering.open(config.consensus(), log, network, config.onFatal())));
         ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
 
         Workers workers = own(Workers.start(
@@ -91,15 +98,16 @@ final class Replica implements AutoCloseable {
         Reads reads = new Reads(readiness, applied, indexed, freshHeads, workers.reads(), workers.failures());
         Subscriptions subscriptions = own(new Subscriptions(
                 readiness, applied, indexed, workers.failures(), size.subscriptionPace(), config.onFatal()));
+        Tree tree = own(new Tree(config, network, state, consensus, freshHeads, healing::isAgreed));
         store = new NodeStore(
                 appends,
                 reads,
                 subscriptions,
                 consensus,
-                new StatusReport(config.id(), consensus, healing, state, appends, subscriptions));
+                new StatusReport(config.id(), consensus, tree, healing, state, appends, subscriptions));
 
         indexer.start();
-        consensus.start(new Applier(state, appends));
+        consensus.start(new Applier(state, appends, tree));
         healing.watch(consensus, indexer);
     }
 

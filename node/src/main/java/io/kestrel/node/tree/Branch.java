@@ -1,0 +1,62 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.model.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of the tree, summed up in a message whose size does not depend on it.
+ *
+ * @param replicas how many read replicas it holds
+ * @param sample a few of them that are ready, each as likely as any other
+ * @param vacancy one of its shallowest
+ */
+record Branch(long replicas, List<Member> sample, @Nullable Vacancy vacancy) {
+    static final Branch NONE = new Branch(0, List.of(), null);
+    static final int SAMPLE_SIZE = 8;
+
+    static Branch merge(Collection<Branch> branches, RandomGenerator random) {
+        record Ticket(Member member, double draw) {}
+        List<Ticket> tickets = new ArrayList<>();
+        List<Vacancy> vacancies = new ArrayList<>();
+        long replicas = 0;
+        for (Branch branch : branches) {
+            replicas += branch.replicas;
+            if (branch.vacancy != null) vacancies.add(branch.vacancy);
+            // Each member of a sample stands for several replicas, and is drawn with that weight.
+            double weight = (double) branch.replicas / branch.sample.size();
+            for (Member member : branch.sample) tickets.add(new Ticket(member, random.nextExponential() / weight));
+        }
+        Collections.shuffle(vacancies, random);
+        List<Member> sample = tickets.stream()
+                .sorted(Comparator.comparingDouble(Ticket::draw))
+                .map(Ticket::member)
+                .distinct()
+                .limit(SAMPLE_SIZE)
+                .toList();
+        return new Branch(
+                replicas,
+                sample,
+                vacancies.stream().min(Comparator.comparingInt(Vacancy::depth)).orElse(null));
+    }
+
+    Branch withVacancy(@Nullable Vacancy other) {
+        return new Branch(replicas, sample, other);
+    }
+
+    void writeTo(Encoder out) {
+        Fields.list(out.number(replicas), sample, Fields::member);
+        Fields.optional(out, vacancy, Vacancy::writeTo);
+    }
+
+    static Branch readFrom(Decoder in) {
+        return new Branch(in.number(), Fields.list(in, Fields::readMember), in.flag() ? Vacancy.readFrom(in) : null);
+    }
+}

@@ -1,0 +1,64 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.model.Member;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The read replicas that a node feeds. Each holds its place by asking, and loses it by falling silent. */
+final class Children {
+    private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** All but the branch belongs to the feeder's thread. */
+    static final class Child {
+        final Member member;
+        volatile Branch branch = new Branch(1, List.of(), null);
+        long heardNanos;
+        Feeder.@Nullable Call held;
+
+        @Nullable
+        Outlook told;
+
+        private Child(Member member) {
+            this.member = member;
+        }
+    }
+
+    /** Oldest first. */
+    private final List<Child> children = new CopyOnWriteArrayList<>();
+
+    /** Null if there is no room for it, which can also befall a child whose parent has become the leader. */
+    @Nullable
+    Child admit(Member member, int most, long nowNanos) {
+        int rank = 0;
+        while (rank < children.size() && !children.get(rank).member.equals(member)) rank++;
+        if (rank >= most) {
+            if (rank < children.size()) children.remove(rank);
+            return null;
+        }
+        if (rank == children.size()) children.add(new Child(member));
+        Child child = children.get(rank);
+        child.heardNanos = nowNanos;
+        return child;
+    }
+
+    void dropSilent(long nowNanos) {
+        children.removeIf(child -> child.held == null && nowNanos - child.heardNanos > LEASE_NANOS);
+    }
+
+    List<Child> all() {
+        return children;
+    }
+
+    List<Branch> branches() {
+        return children.stream().map(child -> child.branch).toList();
+    }
+
+    List<Vacancy> vacancies() {
+        return branches().stream()
+                .flatMap(branch -> Stream.ofNullable(branch.vacancy()))
+                .toList();
+    }
+}

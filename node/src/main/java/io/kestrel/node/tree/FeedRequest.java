@@ -1,0 +1,47 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.Fingerprint;
+import io.kestrel.model.Member;
+import io.kestrel.node.PeerServices;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * From a read replica to a node above it.
+ *
+ * @param last the entry that the asker's log ends with, or the one to compare
+ * @param branch the asker and all below it; sent now and then
+ */
+record FeedRequest(
+        Wish wish, Member asker, Fingerprint last, @Nullable Branch branch) {
+    enum Wish {
+        /** A place among the children, and nothing more yet. */
+        PLACE,
+        /** What follows {@code last}. The answer waits a while for there to be something. */
+        ENTRIES,
+        /** Only whether {@code last} is the cluster's. */
+        COMPARISON
+    }
+
+    CompletableFuture<FeedAnswer> send(PeerNetwork network, String address, Duration timeout) {
+        Encoder out = new Encoder().choice(wish);
+        Fields.member(asker, out);
+        Fields.fingerprint(last, out);
+        Fields.optional(out, branch, Branch::writeTo);
+        return network.call(address, PeerNetwork.Lane.BULK, PeerServices.FEED, out.toBytes(), timeout)
+                .thenApply(FeedAnswer::decode);
+    }
+
+    static FeedRequest decode(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new FeedRequest(
+                in.choice(Wish.values()),
+                Fields.readMember(in),
+                Fields.readFingerprint(in),
+                in.flag() ? Branch.readFrom(in) : null);
+    }
+}

@@ -1,0 +1,210 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.Disk;
+import io.kestrel.log.Fingerprint;
+import io.kestrel.model.Member;
+import io.kestrel.node.tree.FeedAnswer.Verdict;
+import io.kestrel.node.work.Loop;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a read replica a parent when it has none or a stale one, and now and then a shallower one. It tries the
+ * shallowest vacancy that it has heard of, and each refusal names more. The leader is asked last.
+ */
+final class ParentSearch implements AutoCloseable {
+    private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
+    private static final int MOST_ASKED = 24;
+    private static final long FIRST_RETRY_MILLIS = 50;
+    private static final long LAST_RETRY_MILLIS = 2_000;
+    private static final long REVIEW_MILLIS = 500;
+    private static final long IMPROVE_MILLIS = 4_000;
+
+    // Ranks behind every real depth.
+    private static final int HEARSAY = 1_000;
+    private static final int JUST_LEFT = 2_000;
+    private static final int LEADER = 3_000;
+
+    private final PeerNetwork network;
+    private final ReplicaFile file;
+    private final Place place;
+    private final Feeder feeder;
+    private final Dispute dispute;
+    private final Loop loop;
+    private volatile String lastSetback = "none has been asked yet";
+    private volatile boolean closed;
+    private @Nullable Outlook hearsay;
+    private long retryMillis = FIRST_RETRY_MILLIS;
+    private long improveAtNanos = System.nanoTime();
+
+    ParentSearch(
+            PeerNetwork network,
+            ReplicaFile file,
+            Place place,
+            Feeder feeder,
+            Dispute dispute,
+            Consumer<Throwable> onFatal) {
+        this.network = network;
+        this.file = file;
+        this.place = place;
+        this.feeder = feeder;
+        this.dispute = dispute;
+        this.loop = new Loop("parent-search", this::turn, onFatal);
+    }
+
+    void start() {
+        loop.start();
+    }
+
+    void onPlaceChanged() {
+        loop.wake();
+    }
+
+    String lastSetback() {
+        return lastSetback;
+    }
+
+    private long turn() {
+        Member parent = place.parent();
+        if (parent != null) hearsay = place.above();
+        if (place.disputedIndex() != Place.UNDISPUTED) {
+            List<Member> voters = hearsay == null ? List.of() : hearsay.voters();
+            dispute.settle(voters);
+            return retryLater();
+        }
+        if (parent != null && hearsay instanceof Outlook outlook && !isStale()) {
+            retryMillis = FIRST_RETRY_MILLIS;
+            remember(outlook);
+            improve(parent, outlook);
+            return jittered(REVIEW_MILLIS);
+        }
+        return search(everyLead(), Integer.MAX_VALUE) ? Loop.AGAIN : retryLater();
+    }
+
+    /** Deeper nodes are more patient. When a branch is cut off its top moves first, and the rest need not. */
+    private boolean isStale() {
+        return place.parentStalenessMillis() >= Supply.STALE_MILLIS * place.depth();
+    }
+
+    private void improve(Member parent, Outlook outlook) {
+        if (System.nanoTime() - improveAtNanos < 0) return;
+        improveAtNanos = System.nanoTime() + jittered(IMPROVE_MILLIS);
+        if (outlook.isLeader(parent.peerAddress()) && outlook.voters().size() > 1) {
+            search(everyLead(), JUST_LEFT);
+        } else if (outlook.fleet().vacancy() instanceof Vacancy vacancy) {
+            search(List.of(vacancy), place.depth() - 1);
+        }
+    }
+
+    private List<Vacancy> everyLead() {
+        List<Vacancy> leads = new ArrayList<>();
+        if (hearsay != null) addLeads(hearsay, leads);
+        file.contacts().forEach(address -> leads.add(new Vacancy(address, HEARSAY)));
+        return leads;
+    }
+
+    private static void addLeads(Outlook outlook, Collection<Vacancy> leads) {
+        if (outlook.fleet().vacancy() != null) leads.add(outlook.fleet().vacancy());
+        outlook.voters().forEach(voter -> leads.add(new Vacancy(voter.peerAddress(), 0)));
+        outlook.fleet().sample().forEach(replica -> leads.add(new Vacancy(replica.peerAddress(), HEARSAY)));
+    }
+
+    /** Tries only leads that rank before {@code rankLimit}. Returns whether this node has moved. */
+    private boolean search(List<Vacancy> first, int rankLimit) {
+        List<Vacancy> leads = new ArrayList<>(first);
+        Set<String> asked = new HashSet<>(Set.of(network.self().peerAddress()));
+        if (place.parent() instanceof Member parent) asked.add(parent.peerAddress());
+        while (asked.size() < MOST_ASKED && !closed && place.disputedIndex() == Place.UNDISPUTED) {
+            leads.removeIf(lead -> asked.contains(lead.address()) || rank(lead) >= rankLimit);
+            if (leads.isEmpty()) break;
+            Collections.shuffle(leads);
+            String address =
+                    Collections.min(leads, Comparator.comparingInt(this::rank)).address();
+            asked.add(address);
+            if (ask(address, leads, rankLimit >= JUST_LEFT)) return true;
+            network.hangUp(address, PeerNetwork.Lane.BULK);
+        }
+        return false;
+    }
+
+    private int rank(Vacancy lead) {
+        if (hearsay != null && hearsay.isLeader(lead.address())) return LEADER;
+        boolean justLeft = place.formerParent() instanceof Member former
+                && former.peerAddress().equals(lead.address());
+        return justLeft && place.parent() == null ? JUST_LEFT : lead.depth();
+    }
+
+    private boolean ask(String address, List<Vacancy> leads, boolean followLeads) {
+        // Before anything is known of the cluster, the address may be the leader's or a deep node's. Only look.
+        boolean looking = hearsay == null;
+        FeedRequest.Wish wish = looking ? FeedRequest.Wish.COMPARISON : FeedRequest.Wish.PLACE;
+        Fingerprint last = place.tip();
+        FeedAnswer answer;
+        try {
+            answer = new FeedRequest(wish, network.self(), last, feeder.branch())
+                    .send(network, address, ASK_LIMIT)
+                    .join();
+        } catch (CompletionException failure) {
+            lastSetback = String.valueOf(
+                    Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+            return false;
+        }
+        lastSetback = "%s is %s"
+                .formatted(
+                        answer.sender().id(), answer.verdict() == Verdict.FULL ? "full" : "not ready, or out of date");
+        if (!(answer.outlook() instanceof Outlook outlook)) return false;
+        if (hearsay == null || outlook.term() >= hearsay.term()) hearsay = outlook;
+        if (followLeads) {
+            leads.addAll(answer.referrals());
+            addLeads(outlook, leads);
+        }
+        if (answer.verdict() == Verdict.DIFFERENT) place.dispute(last.index());
+        if (looking || (answer.verdict() != Verdict.SAME && answer.verdict() != Verdict.BEHIND)) return false;
+        if (!remember(outlook)) return false;
+        place.moveUnder(answer);
+        return true;
+    }
+
+    /** The history is on disk before any of its entries, and from then on no node of another history is talked to. */
+    private boolean remember(Outlook outlook) {
+        boolean first = file.history() == null;
+        try {
+            file.remember(outlook.history(), outlook.voters());
+        } catch (UncheckedIOException failure) {
+            if (!Disk.isFull(Objects.requireNonNull(failure.getCause()))) throw failure;
+            lastSetback = "this node's disk is full";
+            return !first;
+        }
+        if (first) network.setHistory(outlook.history());
+        return true;
+    }
+
+    private long retryLater() {
+        retryMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
+        return jittered(retryMillis);
+    }
+
+    private static long jittered(long millis) {
+        return TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextLong(millis / 2, 3 * millis / 2));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        loop.close();
+    }
+}

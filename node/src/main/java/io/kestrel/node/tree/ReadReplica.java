@@ -1,0 +1,209 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.Listener;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.NodeConfig;
+import io.kestrel.node.heal.Incidents;
+import io.kestrel.node.heal.Remedy;
+import io.kestrel.node.work.Unavailable;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for consensus on a node that does not vote. What it applies, and all that it knows, comes from its parent. */
+public final class ReadReplica implements Consensus {
+    /** Room for a few answers, so that writing one overlaps with fetching the next. */
+    private static final long LEAST_TAIL_BYTES = 4 << 20;
+
+    private record Running(Follower follower, ParentSearch search) {}
+
+    private final NodeConfig config;
+    private final SegmentLog log;
+    private final PeerNetwork network;
+    private final ReplicaFile file;
+    private final Tail tail;
+    private final Place place;
+    private final Dispute dispute;
+    private final long bootIndex;
+    private @Nullable Feeder feeder;
+    private volatile @Nullable Running running;
+    private volatile boolean closed;
+
+    public ReadReplica(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Remedy remedy) {
+        this.config = config;
+        this.log = log;
+        this.network = network;
+        file = ReplicaFile.inspect(config);
+        if (file.history() instanceof UUID history) network.setHistory(history);
+        tail = new Tail(log, Math.max(LEAST_TAIL_BYTES, config.size().recentBytes()), config.onFatal());
+        place = new Place(config.id(), tail);
+        dispute = new Dispute(network, place, incidents, remedy);
+        bootIndex = log.lastIndex();
+        // Nobody was promised that this disk holds anything, so a loss needs no more than fetching it again.
+        if (log.recovery().mayHaveLostAcknowledgedData()) log.forgetLoss();
+    }
+
+    Place place() {
+        return place;
+    }
+
+    void passOnThrough(Feeder below) {
+        feeder = below;
+    }
+
+    @Override
+    public long bootIndex() {
+        return bootIndex;
+    }
+
+    @Override
+    public void start(Listener listener) {
+        Feeder below = Objects.requireNonNull(feeder, "a read replica starts after its tree");
+        var follower = new Follower(
+                network, tail, place, below, listener, config.tree().pace(), config.onFatal());
+        var search = new ParentSearch(network, file, place, below, dispute, config.onFatal());
+        place.onChange(() -> {
+            follower.onPlaceChanged();
+            search.onPlaceChanged();
+        });
+        running = new Running(follower, search);
+        tail.start();
+        follower.start();
+        search.start();
+    }
+
+    @Override
+    public boolean confirmed() {
+        return !closed
+                && running instanceof Running parts
+                && parts.follower.hasCaughtUp()
+                && place.disputedIndex() == Place.UNDISPUTED;
+    }
+
+    @Override
+    public long durableIndex() {
+        return log.lastIndex();
+    }
+
+    @Override
+    public NodeStatus.Role role() {
+        return NodeStatus.Role.REPLICA;
+    }
+
+    @Override
+    public long term() {
+        return place.above() instanceof Outlook outlook ? outlook.term() : 0;
+    }
+
+    /** Null while this node is out of date, which sends clients elsewhere. */
+    @Override
+    public @Nullable Member leader() {
+        return place.above() instanceof Outlook outlook && !isStale() ? outlook.leader() : null;
+    }
+
+    @Override
+    public @Nullable Member upstream() {
+        return place.parent();
+    }
+
+    @Override
+    public List<Member> members() {
+        return place.above() instanceof Outlook outlook ? outlook.voters() : List.of();
+    }
+
+    @Override
+    public @Nullable UUID history() {
+        return file.history();
+    }
+
+    @Override
+    public @Nullable String waitingFor() {
+        if (!(running instanceof Running parts)) return "its log to be read.";
+        if (place.disputedIndex() != Place.UNDISPUTED)
+            return "a voter to say whether this node's log is the cluster's, since another node's differs.";
+        if (!(place.parent() instanceof Member parent)) {
+            return "a member to follow (%s). Check --replica-of and --cluster, and that the voters are running."
+                    .formatted(parts.search.lastSetback());
+        }
+        if (!parts.follower.hasCaughtUp())
+            return "this node to catch up with " + parent.id() + ". It does so by itself.";
+        return leader() == null ? "news from a leader, by way of " + parent.id() + "." : null;
+    }
+
+    @Override
+    public Map<String, Object> details() {
+        return Map.of("bootIndex", bootIndex, "appliedIndex", tail.tip().index(), "durableIndex", durableIndex());
+    }
+
+    @Override
+    public List<String> mendFiles() {
+        return file.mend();
+    }
+
+    @Override
+    public void propose(long term, byte[] batch, Runnable onDropped) {
+        throw new IllegalStateException("a read replica never leads");
+    }
+
+    @Override
+    public CompletableFuture<Long> barrier(long term) {
+        return CompletableFuture.failedFuture(Unavailable.noLeader());
+    }
+
+    @Override
+    public CompletableFuture<Long> confirmLeadership() {
+        return CompletableFuture.failedFuture(Unavailable.noLeader());
+    }
+
+    @Override
+    public CompletableFuture<UUID> found() {
+        return onlyOnVoters();
+    }
+
+    @Override
+    public CompletableFuture<Void> addVoter(String id, String peerAddress) {
+        return onlyOnVoters();
+    }
+
+    @Override
+    public CompletableFuture<Void> removeVoter(String id) {
+        return onlyOnVoters();
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(@Nullable String id) {
+        return onlyOnVoters();
+    }
+
+    @Override
+    public CompletableFuture<Void> vouch() {
+        return onlyOnVoters();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        if (running instanceof Running parts) {
+            parts.search.close();
+            parts.follower.close();
+        }
+        tail.close();
+    }
+
+    private boolean isStale() {
+        return place.stalenessMillis() >= Supply.STALE_MILLIS;
+    }
+
+    private <T> CompletableFuture<T> onlyOnVoters() {
+        return CompletableFuture.failedFuture(
+                InvalidRequestException.malformed("node", config.id() + " is a read replica; ask a voter"));
+    }
+}

@@ -1,0 +1,141 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.log.CheckedFile;
+import io.kestrel.log.DamagedFileException;
+import io.kestrel.model.Member;
+import io.kestrel.model.StartupException;
+import io.kestrel.node.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Says whose folder this is, and where the voters were last seen, so that a read replica can restart after the member
+ * that it was first pointed at has gone.
+ */
+public final class ReplicaFile {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaFile.class);
+    private static final String NAME = "replica";
+    private static final List<String> VOTER_FILES = List.of("identity", "vote", "checkpoint-a", "checkpoint-b");
+    private static final int FORMAT_VERSION = 1;
+    private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
+
+    private record Content(String cluster, String node, UUID history, List<String> voters) {}
+
+    private final NodeConfig config;
+    private final CheckedFile file;
+    private volatile @Nullable Content content;
+    private boolean damaged;
+
+    private ReplicaFile(NodeConfig config) {
+        this.config = config;
+        this.file = new CheckedFile(config.folder().resolve(NAME), FORMAT_VERSION);
+        try {
+            content = file.read()
+                    .map(Decoder::new)
+                    .map(in -> new Content(in.text(), in.text(), in.uuid(), in.texts()))
+                    .orElse(null);
+        } catch (DamagedFileException | MalformedException _) {
+            damaged = true;
+        }
+    }
+
+    /**
+     * Only reads.
+     *
+     * @throws StartupException if the folder belongs to another node, another cluster or the other kind of node
+     */
+    public static ReplicaFile inspect(NodeConfig config) {
+        Path folder = config.folder();
+        ReplicaFile found = new ReplicaFile(config);
+        String cluster = config.peer().cluster();
+        if (found.content instanceof Content owner
+                && !(owner.cluster.equals(cluster) && owner.node.equals(config.id()))) {
+            throw new StartupException(
+                    "%s belongs to node %s of cluster %s, but this is node %s of cluster %s. Nothing was changed. Correct --id and --cluster, or mount this node's own disk."
+                            .formatted(folder, owner.node, owner.cluster, config.id(), cluster));
+        }
+        if (!config.tree().isReadReplica() && Files.exists(folder.resolve(NAME))) {
+            throw new StartupException(
+                    folder
+                            + " belongs to a read replica. Nothing was changed. Start it with --replica-of, or start the voter on an empty folder.");
+        }
+        if (config.tree().isReadReplica()
+                && VOTER_FILES.stream().map(folder::resolve).anyMatch(Files::exists)) {
+            throw new StartupException(
+                    folder
+                            + " belongs to a voter. Nothing was changed. Leave out --replica-of, or start the read replica on an empty folder.");
+        }
+        return found;
+    }
+
+    /**
+     * Asks the members in turn until one holds this folder's history. Only reads.
+     *
+     * @throws StartupException if none does, and a voter holds another
+     */
+    public void checkHistory(PeerNetwork network) {
+        UUID own = history();
+        if (own == null) return;
+        UUID other = null;
+        for (String address : contacts()) {
+            network.call(address, PeerNetwork.Lane.BULK, Services.NOTHING, new byte[0], ASK_LIMIT)
+                    .exceptionally(_ -> new byte[0])
+                    .join();
+            network.hangUp(address, PeerNetwork.Lane.BULK);
+            UUID theirs = network.historyAt(address);
+            if (own.equals(theirs)) return;
+            if (theirs != null && network.memberAt(address) instanceof Member member && member.voter()) other = theirs;
+        }
+        if (other == null) return;
+        throw new StartupException(
+                "%s holds history %s, but cluster %s has history %s. Nothing was changed. Mount this node's own disk, or start it on an empty folder and it will catch up."
+                        .formatted(config.folder(), own, network.cluster(), other));
+    }
+
+    @Nullable
+    UUID history() {
+        return content instanceof Content known ? known.history : null;
+    }
+
+    /** The members given at the start, and then the voters. */
+    List<String> contacts() {
+        List<String> voters = content instanceof Content known ? known.voters : List.of();
+        return Stream.concat(config.tree().replicaOf().stream(), voters.stream())
+                .distinct()
+                .toList();
+    }
+
+    synchronized void remember(UUID history, List<Member> voters) {
+        Content next = new Content(
+                config.peer().cluster(),
+                config.id(),
+                history,
+                voters.stream().map(Member::peerAddress).toList());
+        if (next.equals(content)) return;
+        if (damaged) LOG.warn("A damaged file is being replaced. Its bytes are now in {}.", file.setAside());
+        damaged = false;
+        file.write(new Encoder()
+                .text(next.cluster)
+                .text(next.node)
+                .uuid(history)
+                .texts(next.voters)
+                .toBytes());
+        content = next;
+    }
+
+    List<String> mend() {
+        return file.mend().stream().toList();
+    }
+}

@@ -1,0 +1,79 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Member;
+import io.kestrel.node.NodeConfig;
+import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.state.LocalState;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** A node's part in the tree of read replicas, whether it is a voter at a root or a replica further down. */
+public final class Tree implements AutoCloseable {
+    private final Member self;
+    private final Supply supply;
+    private final Feeder feeder;
+
+    /** @param agreed whether healing has found nothing against this node's log */
+    public Tree(
+            NodeConfig config,
+            PeerNetwork network,
+            LocalState state,
+            Consensus consensus,
+            FreshHeads freshHeads,
+            BooleanSupplier agreed) {
+        self = network.self();
+        supply = consensus instanceof ReadReplica replica
+                ? replica.place()
+                : new VoterSupply(network, state.log(), consensus, freshHeads);
+        feeder = new Feeder(
+                self,
+                config.tree(),
+                supply,
+                consensus,
+                () -> consensus.confirmed() && agreed.getAsBoolean(),
+                state.readiness()::isReady,
+                config.onFatal());
+        if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
+        if (supply instanceof VoterSupply root) root.serveCensus(feeder::branch);
+        feeder.serveOn(network);
+    }
+
+    public void onApplied(long index) {
+        // A read replica's follower speaks up itself, once for a whole delivery.
+        if (self.voter()) feeder.onApplied(index);
+    }
+
+    /** A few read replicas that are ready, drawn anew from time to time so that clients spread over all of them. */
+    public List<Member> someReplicas() {
+        return supply.fleet(feeder.branch()).sample().stream()
+                .sorted(Comparator.comparing(Member::id))
+                .toList();
+    }
+
+    public Map<String, Object> details() {
+        Map<String, Object> details = new LinkedHashMap<>();
+        details.put("replicas", supply.fleet(feeder.branch()).replicas());
+        details.put("depth", supply.depth());
+        if (supply instanceof Place place) {
+            if (place.parent() instanceof Member parent) details.put("parent", parent.id());
+            details.put("lagEvents", place.lagEvents());
+            details.put("stalenessMillis", place.stalenessMillis());
+            details.put("moves", place.moves());
+        }
+        Map<String, String> children = new TreeMap<>();
+        feeder.children().forEach(child -> children.put(child.id(), child.grpcAddress()));
+        details.put("children", children);
+        return details;
+    }
+
+    @Override
+    public void close() {
+        feeder.close();
+    }
+}
