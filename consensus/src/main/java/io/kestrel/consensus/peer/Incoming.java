@@ -33,9 +33,16 @@ final class Incoming {
     void run(Hello own, Function<Hello, @Nullable String> vetting) throws IOException {
         Hello hello = link.exchange(own);
         peer = hello;
-        String objection = vetting.apply(hello);
+        requireNo(vetting.apply(hello));
+        link.run(frame -> {
+            // This node may have taken up a history since. Closing the socket does not stop a read that is under way.
+            requireNo(vetting.apply(hello));
+            receive(frame, hello.history() != null);
+        });
+    }
+
+    private static void requireNo(@Nullable String objection) throws ProtocolException {
         if (objection != null) throw new ProtocolException(objection);
-        link.run(frame -> receive(frame, hello.history() != null));
     }
 
     private void receive(Frame request, boolean peerHasHistory) throws IOException {
