@@ -69,7 +69,7 @@ final class Diagnosis {
         return waiting
                 + (lost.isEmpty()
                         ? ""
-                        : " %s lost data, and counts again once it has caught up.".formatted(String.join(", ", lost)))
+                        : " %s lost data, and will count again after catching up.".formatted(String.join(", ", lost)))
                 + (restarted.isEmpty()
                         ? ""
                         : " %s restarted, and an old copy of a disk would look the same."
