@@ -17,3 +17,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Removing a living voter just after another had died was accepted, and stopped the cluster: the leader still counted the dead one from its last pulse. It now asks the remaining voters afresh. `MembershipTest.aDeadVoterIsReplaced` in `consensus`
 - A disk from a one-voter cluster of the same name, started while the real voters were away, elected itself and kept serving after they returned, because only unconfirmed nodes compared histories. All do now. `FoundingTest.aDiskFromAnotherClusterNodeOrHistoryIsRefused`
 - On two busy cores, a request from another history reached a handler just after an empty node had taken up its own: peers were vetted only on connecting, and closing their sockets raced with the reader. Each request is now vetted. `PeerNetworkTest.anotherClusterOrHistoryReachesNoHandler`
+- A leader that had been deposed without knowing it answered Conflict to a key that its successor had already acknowledged under another condition, and the checker looked for the key only up to the position that a Conflict names. A Conflict now waits for a majority to confirm the leader. Found in review. `CommitPathTest.aLeaderThatIsCutOffCallsNothingAConflictSinceItsSuccessorMayHaveAcknowledgedTheKey`

@@ -38,15 +38,17 @@ would soon stall both ways.
 
 ## Wrong guesses
 
-Two checks were wrong as first written, and were replaced.
+One check was wrong as first written, and was replaced.
 
 - **"A Conflict was decided in a log that reaches the position it names."** A Conflict that is held for its turn names a
   newer event, and meanwhile another request may take its key, which a conflict leaves free. That is now allowed only
-  if the clause was broken before the key was taken, and the key had not been acknowledged when the attempt began.
-- **"A node that is not frozen is running."** Pinned to two busy cores, each of a node's threads was runnable but got
-  2.5% of a core, and even its status took 7 to 10 s. The 3 s of slack stay, but a node is no longer charged for the
-  time that the kernel says it waited for a core. Raising the slack instead would have hidden the late HTTP answers
-  that this check did find.
+  if the clause was broken before the key was taken, and no answer had shown the key's position when the attempt began.
+  That second half now applies to every Conflict, whatever position it names.
+
+One replacement was taken back. Pinned to two busy cores, a node's status took 7 to 10 s, so for a while a node was not
+charged for the time that the kernel says it waited for a core, and the test suite's runs were given a third to a half of
+their load. But a node whose own threads fill its cores waits for them too. The wait is now only named in the complaint,
+and the loads are what they were.
 
 The first planted "acknowledgement before sync" simply never synced. The store noticed the loss at its next start and
 stopped, as it should, so the run failed for want of healing and not for lost data. The bug now also removes what

@@ -170,7 +170,6 @@ final class LogSimulation {
 
     private void damage(int times, boolean onlyBits) {
         damaged = true;
-        mayHaveVanished |= !onlyBits;
         mayReportLoss = true;
         for (int i = 0; i < times; i++) {
             List<Path> files = disk.filesIn(directory).stream()
@@ -178,8 +177,17 @@ final class LogSimulation {
                     .toList();
             if (files.isEmpty()) return;
             Path file = random.nextInt(3) == 0 ? files.getLast() : files.get(random.nextInt(files.size()));
+            mayHaveVanished |= !onlyBits && isLastSegment(file, files);
             disk.tamper(file, bytes -> injure(bytes, onlyBits ? 0 : random.nextInt(6)));
         }
+    }
+
+    /** Damage to any other file leaves a later segment to bear witness. */
+    private static boolean isLastSegment(Path file, List<Path> files) {
+        return file.toString().endsWith(".log")
+                && files.stream()
+                        .noneMatch(other -> other.toString().endsWith(".log")
+                                && other.toString().compareTo(file.toString()) > 0);
     }
 
     private byte @Nullable [] injure(byte[] bytes, int how) {

@@ -216,6 +216,18 @@ class CommitPathTest {
     }
 
     @Test
+    void aLeaderThatIsCutOffCallsNothingAConflictSinceItsSuccessorMayHaveAcknowledgedTheKey() {
+        node.committingAtOnce().commit(buy("seat:A1", "fan:ada"));
+        Append boBuys = buy("seat:A1", "fan:bo");
+
+        consensus.hasMajority = false;
+        assertThat(node.send(boBuys, BRIEFLY).join()).isInstanceOfAny(Unknown.class, Refused.class);
+
+        consensus.hasMajority = true;
+        assertThat(node.send(boBuys).join()).isEqualTo(conflictAt(1));
+    }
+
+    @Test
     void aConflictCarriesTheMissedEventsOnRequest() {
         Append first = buy("seat:A1", "fan:ada");
         node.committingAtOnce().commit(first);

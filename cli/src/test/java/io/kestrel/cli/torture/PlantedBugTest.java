@@ -33,7 +33,7 @@ class PlantedBugTest {
                 Duration.ofSeconds(3),
                 seed,
                 3,
-                150,
+                300,
                 Set.of(bug.broughtOutBy),
                 TorturedNode.class.getName(),
                 List.of(BugPlanter.flagFor(bug, folder)),

@@ -16,7 +16,7 @@ class ShortTortureTest {
         var output = new StringWriter();
         var out = new PrintWriter(output);
 
-        int exitCode = Main.run(out, out, "torture", "--minutes", "0.5", "--rate", "60", "--dir", "target/torture");
+        int exitCode = Main.run(out, out, "torture", "--minutes", "0.5", "--rate", "200", "--dir", "target/torture");
 
         assertThat(exitCode).as(output.toString()).isZero();
     }

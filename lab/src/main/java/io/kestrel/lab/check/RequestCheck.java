@@ -119,12 +119,14 @@ final class RequestCheck {
         Call call = attempt.call();
         long lateMillis = (call.end() - call.start()) / 1_000 - attempt.timeoutMillis() - DEADLINE_SLACK_MILLIS;
         // Our own client keeps its deadline whatever the nodes do. Over HTTP only the node can, and only while it runs.
-        if (lateMillis > 0 && call.route() == Call.Route.HTTP) {
-            if (!faultsKnown || survey.nodeWasStoppedDuring(call)) return;
-            lateMillis -= survey.starvedMicrosDuring(call) / 1_000;
-            if (lateMillis <= 0) verdict.tally("late only by their node's wait for a core", 1);
-        }
-        verdict.require(Promise.ANSWERED_IN_TIME, lateMillis <= 0, () -> "answered late: " + Verdict.show(attempt));
+        if (lateMillis > 0 && call.route() == Call.Route.HTTP && (!faultsKnown || survey.nodeWasStoppedDuring(call)))
+            return;
+        // A wait for a core is a clue and no excuse: the node's own threads may be what kept the cores busy.
+        verdict.require(
+                Promise.ANSWERED_IN_TIME,
+                lateMillis <= 0,
+                () -> "answered late, while a thread of its node waited %d ms for a core: %s"
+                        .formatted(survey.starvedMicrosDuring(call) / 1_000, Verdict.show(attempt)));
     }
 
     private void checkAnswer(Fact.Attempt attempt, int member) {
@@ -143,6 +145,7 @@ final class RequestCheck {
                         && !(attempt.answers().get(blamed) instanceof Answer.Committed committed
                                 && !committed.duplicate());
                 require(Promise.CONFLICT_IS_TRUE, failed, member, "blames a member that did not fail");
+                checkKeyCameFirst(attempt, member);
             }
             case Answer.Invalid invalid ->
                 require(
@@ -171,14 +174,23 @@ final class RequestCheck {
 
         long keyAt = survey.firstPositionOf(request.members().get(member).key());
         if (broken && keyAt != 0 && keyAt <= position) {
-            // A Conflict that is held back may name a newer event than it was decided on, and meanwhile the key is
-            // free.
+            // A Conflict that is held back may name a newer event than it was decided on.
             Guard guard = guards.get(conflict.guard());
-            boolean decidedFirst = log.count(guard.filter(), guard.after(), keyAt - 1) > guard.tolerate()
-                    && keyAt > survey.acknowledgedBefore(attempt.call().start());
+            boolean decidedFirst = log.count(guard.filter(), guard.after(), keyAt - 1) > guard.tolerate();
             require(Promise.ONCE, decidedFirst, member, "conflicted in a log that already held its key");
         }
+        checkKeyCameFirst(attempt, member);
         if (conflict.missed() != null) checkMissed(conflict.missed(), guards, member);
+    }
+
+    /** Wherever the position that a Conflict names lies, a key that anyone had seen committed must have been found. */
+    private void checkKeyCameFirst(Fact.Attempt attempt, int member) {
+        long keyAt = survey.firstPositionOf(request.members().get(member).key());
+        require(
+                Promise.ONCE,
+                keyAt == 0 || keyAt > survey.knownBefore(attempt.call().start()),
+                member,
+                "conflicted though its key was known to be committed before it was sent");
     }
 
     private boolean breaks(long position, Guard guard) {

@@ -157,6 +157,11 @@ class CheckerTest {
                         s -> s.request(
                                 s.member("first", 1, new Guard(SEAT, 0, 0)), new Answer.BrokenGuard(0, 2, null))),
                 new Lie(
+                        Promise.ONCE,
+                        "a deposed leader that has not seen the key",
+                        s -> s.request(
+                                s.member("second", 1, new Guard(SEAT, 0, 0)), new Answer.BrokenGuard(0, 1, null))),
+                new Lie(
                         Promise.INVALID_IS_TRUE,
                         "a free key is called reused",
                         s -> s.request(s.member("third", 1), new Answer.Invalid(Answer.Reason.KEY_REUSED, ""))),
@@ -180,10 +185,10 @@ class CheckerTest {
                             new Call("n1", Call.Route.HTTP, 0, 60_000_000), 1_000, List.of(new Answer.Refused("")));
                     s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late)));
                 }),
-                new Lie(Promise.ANSWERED_IN_TIME, "later than the wait for a core explains", s -> {
+                new Lie(Promise.ANSWERED_IN_TIME, "late while its node waited for a core", s -> {
                     s.add(new Fact.Starved("n1", 0, 8_000_000, 5_000_000));
                     var late = new Fact.Attempt(
-                            new Call("n1", Call.Route.HTTP, 1_000_000, 9_500_000),
+                            new Call("n1", Call.Route.HTTP, 1_000_000, 6_500_000),
                             1_000,
                             List.of(new Answer.Refused("")));
                     s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late)));

@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.consensus.Consensus;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Invalid;
@@ -8,19 +9,29 @@ import io.kestrel.model.Group;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 
 /** Turns verdicts that have come true into answers, off the threads that sequence and apply. */
 final class Answers {
+    private final Consensus consensus;
     private final AppliedLog applied;
     private final FairPool pool;
     private final Failures failures;
     private final TurnKeeper turns;
     private final Executor executor;
 
-    Answers(AppliedLog applied, FairPool pool, Failures failures, TurnKeeper turns, Executor executor) {
+    Answers(
+            Consensus consensus,
+            AppliedLog applied,
+            FairPool pool,
+            Failures failures,
+            TurnKeeper turns,
+            Executor executor) {
+        this.consensus = consensus;
         this.applied = applied;
         this.pool = pool;
         this.failures = failures;
@@ -30,9 +41,34 @@ final class Answers {
 
     void give(List<Round.Decided> decided) {
         executor.execute(() -> {
-            for (Round.Decided one : decided)
-                give(one.pending(), one.verdict().answers(), one.verdict().accepted());
+            List<Round.Decided> losers = new ArrayList<>();
+            for (Round.Decided one : decided) {
+                if (lostOutright(one.verdict())) losers.add(one);
+                else give(one);
+            }
+            if (!losers.isEmpty()) giveIfStillLeading(losers);
         });
+    }
+
+    /**
+     * A Conflict also says that the key is unused, and no commit of its own shows that this node still leads. If it has
+     * been deposed, its successor may have acknowledged that key, under another condition, before this request was sent.
+     */
+    private void giveIfStillLeading(List<Round.Decided> losers) {
+        consensus
+                .confirmLeadership()
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            for (Round.Decided one : losers) {
+                                if (failure == null && consensus.term() == one.term()) give(one);
+                                else one.pending().giveUp(Unavailable.leaderChanged());
+                            }
+                        },
+                        executor);
+    }
+
+    private void give(Round.Decided one) {
+        give(one.pending(), one.verdict().answers(), one.verdict().accepted());
     }
 
     void give(PendingAppend pending, List<AppendResult> answers, int accepted) {
@@ -74,6 +110,10 @@ final class Answers {
             if (!applied.event(first + i).event().sameAs(events.get(i))) return false;
         }
         return true;
+    }
+
+    private static boolean lostOutright(Verdict verdict) {
+        return verdict.accepted() == 0 && verdict.answers().stream().anyMatch(AppendResult.Conflict.class::isInstance);
     }
 
     private static boolean isDuplicate(AppendResult answer) {

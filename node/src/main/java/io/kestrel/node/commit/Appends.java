@@ -44,7 +44,8 @@ public final class Appends implements AutoCloseable {
         this.admission = new Admission(tuning.admissionBytes());
         this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers, freshHeads::announceQueued);
 
-        Answers answers = new Answers(state.applied(), workers.reads(), workers.failures(), turns, workers.answers());
+        Answers answers =
+                new Answers(consensus, state.applied(), workers.reads(), workers.failures(), turns, workers.answers());
         this.commitLoop = new CommitLoop(
                 tuning,
                 consensus,

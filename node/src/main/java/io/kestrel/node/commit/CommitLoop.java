@@ -122,7 +122,7 @@ final class CommitLoop implements AutoCloseable {
             if (verdict == null) continue;
             for (int member = 0; member < verdict.accepted(); member++) accepted.add(pending.encoded(member));
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
-                    .add(new Round.Decided(pending, verdict));
+                    .add(new Round.Decided(pending, verdict, epoch.term));
         }
         if (!certain.isEmpty()) answers.give(certain);
         if (!provisional.isEmpty()) propose(epoch, accepted, provisional);

@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Records when the kernel kept a node waiting for a core, which on an overcommitted machine amounts to a freeze that
- * nobody ordered. A node that is blocked or busy is not starved. Only Linux tells; elsewhere nothing is recorded.
+ * Records when the kernel kept a node waiting for a core, as a clue to why an answer was late. It excuses nothing, since
+ * a node can starve itself. Only Linux tells; elsewhere nothing is recorded.
  */
 public final class StarvationMeter implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(500);
