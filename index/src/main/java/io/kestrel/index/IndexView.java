@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * answers for as long as its index is open.
  *
  * <p>Ranges are {@code (after, through]}, and {@code through} is clipped to {@link #head()}. Any question may throw
- * {@link DamagedIndexException} or {@link IndexClosedException}.
+ * {@link DamagedIndexException} or {@link IndexClosedException}, and under a {@link TimeLimit} also {@link
+ * OutOfTimeException}.
  */
 public interface IndexView {
     long head();

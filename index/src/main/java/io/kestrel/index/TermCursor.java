@@ -5,6 +5,8 @@ final class TermCursor implements Cursor {
     /** After this many blocks without a posting of the wanted types, a search by counts is likely to be quicker. */
     private static final int PATIENCE_BLOCKS = 8;
 
+    private static final int STEPS_BETWEEN_TIME_CHECKS = 256;
+
     private final TermHistory history;
     private final TypeFilter types;
     private final Walk walk;
@@ -15,6 +17,7 @@ final class TermCursor implements Cursor {
     private int index;
 
     private long found = Long.MIN_VALUE;
+    private int steps;
 
     TermCursor(TermHistory history, TypeFilter types, Walk walk) {
         this.history = history;
@@ -29,6 +32,7 @@ final class TermCursor implements Cursor {
     }
 
     private long search(long target) {
+        countStep();
         int blocksInVain = 0;
         for (long step = target; step <= walk.lastStep(); step = runLastStep + 1) {
             if (blocksInVain == PATIENCE_BLOCKS) {
@@ -56,8 +60,13 @@ final class TermCursor implements Cursor {
         if (inRun() && stepAt(index) < step) index = indexOf(step);
         for (; inRun() && stepAt(index) <= runLastStep; index += direction) {
             if (types.accepts(run.typeCode(index))) return stepAt(index);
+            countStep();
         }
         return END;
+    }
+
+    private void countStep() {
+        if (++steps % STEPS_BETWEEN_TIME_CHECKS == 0) TimeLimit.check();
     }
 
     private boolean inRun() {

@@ -22,19 +22,19 @@ public final class Findings {
         final Clause clause;
         long matches;
         long brokenAt;
+        private long countedThrough;
 
         private Tally(Clause clause) {
             this.clause = clause;
         }
 
-        private void advance(History history, long countedThrough) {
+        private void advance(History history) {
             long after = Math.max(clause.after().value(), countedThrough);
             if (brokenAt != 0 || after >= history.head()) return;
-            if (clause.tolerate() > 0) {
-                matches += history.count(clause.query(), after);
-                if (matches <= clause.tolerate()) return;
-            }
-            brokenAt = history.newest(clause.query(), after);
+            long counted = clause.tolerate() == 0 ? 0 : matches + history.count(clause.query(), after);
+            if (clause.tolerate() == 0 || counted > clause.tolerate()) brokenAt = history.newest(clause.query(), after);
+            matches = counted;
+            countedThrough = history.head();
         }
     }
 
@@ -50,7 +50,8 @@ public final class Findings {
 
     /**
      * Brings the findings up to the head of {@code history}. It counts only what is new, so a slow look-up that the
-     * window has outrun catches up in one cheap step. If it throws, the findings must be thrown away.
+     * window has outrun catches up in one cheap step. If it throws, they are of no use until a further call, with the
+     * same head or a later one, has finished the work.
      */
     public Findings advance(History history) {
         if (history.head() <= asOf) return this;
@@ -60,9 +61,9 @@ public final class Findings {
         }
         // After a duplicate nothing more commits, so the conditions no longer matter.
         if (earlier[0] == null) {
-            for (Tally tally : shared) tally.advance(history, asOf);
+            for (Tally tally : shared) tally.advance(history);
             for (Tally[] tallies : own) {
-                for (Tally tally : tallies) tally.advance(history, asOf);
+                for (Tally tally : tallies) tally.advance(history);
             }
         }
         asOf = history.head();

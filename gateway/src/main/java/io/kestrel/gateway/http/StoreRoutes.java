@@ -7,9 +7,12 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.node.Snapshot;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,20 +47,34 @@ final class StoreRoutes {
         if (read.several()) Limits.validate(new Read(selections, Consistency.ANY));
         else Limits.validate(selections.getFirst().query());
         Snapshot snapshot = read.reach().satisfy(call::snapshot, Snapshot::head);
+        Iterator<Matches> counts = count(call, selections, snapshot.head()).iterator();
         response.json(out -> out.object(() -> {
             if (read.several()) {
                 out.name("results")
-                        .array(() -> selections.forEach(each -> out.object(() -> select(call, snapshot, each, out))));
+                        .array(() -> selections.forEach(
+                                each -> out.object(() -> select(call, snapshot, each, counts, out))));
             } else {
-                select(call, snapshot, selections.getFirst(), out);
+                select(call, snapshot, selections.getFirst(), counts, out);
             }
             out.field("head", snapshot.head());
         }));
     }
 
-    private static void select(Call call, Snapshot snapshot, Selection selection, JsonOut out) {
+    /** A count can be long work, so the store does it: in its fair queue, and no further than the deadline. */
+    private static List<Matches> count(Call call, List<Selection> selections, Position head) {
+        List<Selection> counts = selections.stream()
+                .filter(each -> each.mode() == Selection.Mode.COUNT)
+                .map(each -> each.before().isAfter(head) ? each.before(Position.of(head.value() + 1)) : each)
+                .toList();
+        return counts.isEmpty()
+                ? List.of()
+                : call.read(new Read(counts, Consistency.atLeast(head))).matches();
+    }
+
+    private static void select(
+            Call call, Snapshot snapshot, Selection selection, Iterator<Matches> counts, JsonOut out) {
         if (selection.mode() == Selection.Mode.COUNT) {
-            out.field("count", snapshot.select(selection).count());
+            out.field("count", counts.next().count());
             return;
         }
         var truncated = new AtomicBoolean();

@@ -4,7 +4,6 @@ import io.kestrel.index.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.FreshHeads;
-import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.sequencer.Findings;
@@ -62,7 +61,7 @@ final class Doorman {
         try {
             IndexView view = indexed.view();
             if (!Resolver.needsOnlyMemory(pending, view)) return false;
-            Findings findings = pending.findings.advance(new IndexHistory(view));
+            Findings findings = Resolver.advanceBriefly(pending, view);
             return findings.isDoomed() && findings.furthestAfter() <= findings.asOf();
         } catch (RuntimeException failure) {
             failures.explain(failure);

@@ -1,6 +1,8 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.index.IndexView;
+import io.kestrel.index.OutOfTimeException;
+import io.kestrel.index.TimeLimit;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
@@ -22,6 +24,7 @@ final class Resolver {
     /** Larger appends go to the pool, so that they cannot hold up an event loop. */
     private static final int MOST_INLINE_BYTES = 16 << 10;
 
+    private static final long MOST_INLINE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long BACKLOG_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private final IndexedLog indexed;
@@ -50,8 +53,11 @@ final class Resolver {
     void resolve(PendingAppend pending) {
         try {
             IndexView view = indexed.view();
-            if (!commitLoop.isBacklogged() && needsOnlyMemory(pending, view)) advance(pending, view, false);
+            if (!commitLoop.isBacklogged() && needsOnlyMemory(pending, view))
+                passOn(pending, advanceBriefly(pending, view), false);
             else resolveInPool(pending, false);
+        } catch (OutOfTimeException _) {
+            resolveInPool(pending, false);
         } catch (RuntimeException failure) {
             giveUp(pending, failure);
         }
@@ -73,8 +79,13 @@ final class Resolver {
         return true;
     }
 
-    private void advance(PendingAppend pending, IndexView view, boolean headIsConfirmed) {
-        Findings findings = pending.findings.advance(new IndexHistory(view));
+    /** @throws OutOfTimeException if it would hold up the event loop, as a walk over much of the index's memory does */
+    static Findings advanceBriefly(PendingAppend pending, IndexView view) {
+        return TimeLimit.until(
+                System.nanoTime() + MOST_INLINE_NANOS, () -> pending.findings.advance(new IndexHistory(view)));
+    }
+
+    private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {
         long furthestAfter = findings.furthestAfter();
         if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
             if (!findings.isRepeat() && !findings.isDoomed()) pending.encode();
@@ -105,7 +116,8 @@ final class Resolver {
         pool.submit(pending.caller, () -> {
                     // So under overload the queue forms in the pool, where clients take turns.
                     while (commitLoop.isBacklogged() && !pending.isAnswered()) LockSupport.parkNanos(BACKLOG_NANOS);
-                    if (!pending.isAnswered()) advance(pending, indexed.view(), headIsConfirmed);
+                    if (!pending.isAnswered())
+                        passOn(pending, pending.findings.advance(new IndexHistory(indexed.view())), headIsConfirmed);
                     return pending;
                 })
                 .whenComplete((_, failure) -> {

@@ -2,6 +2,7 @@ package io.kestrel.node.work;
 
 import io.kestrel.index.DamagedIndexException;
 import io.kestrel.index.IndexClosedException;
+import io.kestrel.index.OutOfTimeException;
 import io.kestrel.log.DamagedLogException;
 import io.kestrel.model.UnavailableException;
 import java.util.concurrent.CompletionException;
@@ -30,6 +31,7 @@ public final class Failures {
                 yield Unavailable.damaged();
             }
             case IndexClosedException _ -> Unavailable.notReady();
+            case OutOfTimeException _ -> Unavailable.timedOut();
             default -> {
                 // Calls change no shared state, so one that trips over a bug need not take the node with it.
                 LOG.error("A call failed unexpectedly. Its caller was told to try again.", failure);

@@ -1,5 +1,6 @@
 package io.kestrel.node.work;
 
+import io.kestrel.index.TimeLimit;
 import io.kestrel.node.Caller;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -45,7 +46,8 @@ public final class FairPool implements AutoCloseable {
             Thread.ofPlatform().name("kestrel-" + name + "-" + i).daemon().start(this::work);
     }
 
-    /** Fails as unavailable, with the work not begun, if the queue is full or the deadline passes first. */
+    /** Fails as unavailable, with the work not begun, if the queue is full or the deadline passes first. Work
+     * that is still walking the index at the deadline is ended. */
     public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work) {
         Task<T> task = new Task<>(caller, work, new CompletableFuture<>());
         return enqueue(task) ? task.result() : CompletableFuture.failedFuture(Unavailable.overloaded());
@@ -105,7 +107,7 @@ public final class FairPool implements AutoCloseable {
     private <T> void run(Task<T> task) {
         try {
             if (task.caller().nanosLeft() <= 0) throw Unavailable.overloaded();
-            task.result().complete(task.work().get());
+            task.result().complete(TimeLimit.until(task.caller().deadlineNanos(), task.work()));
         } catch (RuntimeException failure) {
             task.result().completeExceptionally(failures.explain(failure));
         }

@@ -1,0 +1,82 @@
+package io.kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import io.kestrel.model.UnavailableException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two busy tags that seldom meet cost a step for each event to intersect, though all of them are in memory. */
+class ExpensiveQueryTest {
+    private static final Query BOTH = Query.tagged("odd", "even");
+    private static final int MEETINGS = 20;
+
+    private ScriptedNode node;
+
+    @BeforeEach
+    void start(@TempDir Path folder) {
+        node = new ScriptedNode(folder, NodeSize.of(1L << 30, 2)).committingAtOnce();
+        List<Event> events = IntStream.range(0, 10_000)
+                .mapToObj(i -> i == 0 ? Event.of("Met", "odd", "even") : Event.of("Seen", i % 2 == 0 ? "even" : "odd"))
+                .toList();
+        for (int i = 0; i < MEETINGS; i++) node.commit(Append.of(events));
+        assertThat(node.read(Selection.count(BOTH)).first().count()).isEqualTo(MEETINGS);
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @Test
+    void anExpensiveConditionLeavesTheCallersThreadAndIsStillCountedExactly() {
+        assertThat(node.send(tolerating(MEETINGS - 1)).join()).isInstanceOf(Conflict.class);
+
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long beforeWalk = threads.getCurrentThreadCpuTime();
+        for (int i = 0; i < 100; i++) node.node.state().indexed().view().count(BOTH, 0, Long.MAX_VALUE);
+        long beforeSend = threads.getCurrentThreadCpuTime();
+        CompletableFuture<AppendResult> answer = node.send(tolerating(MEETINGS));
+        long afterSend = threads.getCurrentThreadCpuTime();
+
+        assertThat(afterSend - beforeSend)
+                .as("work left on the caller's thread")
+                .isLessThan((beforeSend - beforeWalk) / 4);
+        assertThat(answer.join()).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void aWalkEndsAtItsDeadline() {
+        Read read = new Read(Collections.nCopies(1000, Selection.count(BOTH)), Consistency.ANY);
+        assertThatThrownBy(node.store().read(read, Caller.within(1, Duration.ofMillis(20)))::join)
+                .hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    private static Append tolerating(long meetings) {
+        return Append.of(Event.of("Sold"))
+                .onlyIf(new Condition(Collections.nCopies(100, new Clause(BOTH, Position.of(0), meetings))));
+    }
+}
