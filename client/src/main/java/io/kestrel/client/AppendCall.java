@@ -10,8 +10,8 @@ import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
 import io.kestrel.protocol.FromWire;
-import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.RequestCodec;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,29 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /** An append or a group, which is sent again unchanged until every member has a final answer. */
 final class AppendCall extends Call<List<AppendResult>> {
-    private final Wire.@Nullable Append lone;
-    private final Wire.@Nullable Group group;
+
     private final @Nullable AppendResult[] settled;
 
     /** Attempts that were sent and not refused. While there is one, no refusal of another proves anything. */
     private int mayHaveApplied;
 
     AppendCall(Group request, long deadlineNanos) {
-        super(Kind.APPEND, deadlineNanos);
-        boolean isLone =
-                request.members().size() == 1 && request.shared().clauses().isEmpty();
-        // Checked here as well as in the node, since one oversized message would end the stream for every call on it.
-        if (isLone) Limits.validate(request.members().get(0));
-        else Limits.validate(request);
-        lone = isLone ? ToWire.append(request.members().get(0)) : null;
-        group = isLone ? null : ToWire.group(request);
+        super(Kind.APPEND, encode(request), deadlineNanos);
         settled = new AppendResult[request.members().size()];
     }
 
-    @Override
-    void writeTo(Wire.Request.Builder request) {
-        if (lone != null) request.setAppend(lone);
-        if (group != null) request.setGroup(group);
+    /** Checked here as well as in the node, since one oversized message would end the stream for every call on it. */
+    private static byte[] encode(Group request) {
+        if (request.members().size() == 1 && request.shared().clauses().isEmpty()) {
+            Limits.validate(request.members().get(0));
+            return RequestCodec.append(request.members().get(0));
+        }
+        Limits.validate(request);
+        return RequestCodec.group(request);
     }
 
     @Override

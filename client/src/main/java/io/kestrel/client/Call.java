@@ -15,6 +15,7 @@ abstract class Call<T> {
 
     final CompletableFuture<T> answer = new CompletableFuture<>();
     final Kind kind;
+    final byte[] request;
     final long deadlineNanos;
 
     /** Counts the attempts so far. Only the latest may ask for another. */
@@ -26,12 +27,11 @@ abstract class Call<T> {
     /** Why the last attempt failed, and how long its node asked us to wait. */
     AppendResult.Refused setback = new AppendResult.Refused("no node answered in time", Duration.ZERO);
 
-    Call(Kind kind, long deadlineNanos) {
+    Call(Kind kind, byte[] request, long deadlineNanos) {
+        this.request = request;
         this.kind = kind;
         this.deadlineNanos = deadlineNanos;
     }
-
-    abstract void writeTo(Wire.Request.Builder request);
 
     /** The final answer in this reply, or null if it takes another attempt. */
     abstract @Nullable T interpret(Wire.Reply reply);

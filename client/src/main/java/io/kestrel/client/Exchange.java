@@ -4,8 +4,9 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Encoded;
+import io.kestrel.protocol.direct.RequestsMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,7 +47,7 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
 
     private final Node node;
     private final Route route;
-    private final ClientCall<Wire.Requests, Wire.Replies> stream;
+    private final ClientCall<Encoded, Wire.Replies> stream;
     private final Queue<Attempt> unsent = new ArrayDeque<>();
     private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
     private final Runnable flush = this::flush;
@@ -68,7 +69,7 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     private Exchange(Node node, Route route) {
         this.node = node;
         this.route = route;
-        this.stream = node.newCall(StoreGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+        this.stream = node.newCall(RequestsMessage.EXCHANGE, CallOptions.DEFAULT);
     }
 
     static Exchange open(Node node, Route route) {
@@ -157,37 +158,31 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     private void flush() {
         flushDue = false;
         while (!ended && (pingDue || !unsent.isEmpty()) && stream.isReady()) {
-            Wire.Requests.Builder message = Wire.Requests.newBuilder();
+            RequestsMessage message = new RequestsMessage();
             if (pingDue) pingDue = false;
             else if (!fill(message)) return;
             UUID history = route.history();
-            if (!pinned && history != null) message.setHistory(history.toString());
+            if (!pinned && history != null) message.pin(history);
             pinned = history != null;
             sentUnpinned |= !pinned;
-            stream.sendMessage(message.build());
+            stream.sendMessage(message.finish());
         }
     }
 
-    private boolean fill(Wire.Requests.Builder message) {
+    private boolean fill(RequestsMessage message) {
         long nowNanos = System.nanoTime();
-        for (int bytes = 0; bytes < MESSAGE_BYTES && !unsent.isEmpty(); ) {
+        while (message.sizeBytes() < MESSAGE_BYTES && !unsent.isEmpty()) {
             Attempt attempt = unsent.remove();
             Call<?> call = attempt.call;
             if (!attempt.isCurrent()) {
                 underWay[call.kind.ordinal()]--;
                 continue;
             }
-            Wire.Request.Builder builder = Wire.Request.newBuilder()
-                    .setId(++lastId)
-                    .setTimeoutMillis(timeoutMillis(call.deadlineNanos - nowNanos));
-            call.writeTo(builder);
-            Wire.Request request = builder.build();
-            bytes += request.getSerializedSize();
-            message.addRequests(request);
+            message.add(++lastId, timeoutMillis(call.deadlineNanos - nowNanos), call.request);
             unanswered.put(lastId, attempt);
             call.sent();
         }
-        return message.getRequestsCount() > 0;
+        return message.sizeBytes() > 0;
     }
 
     /** A little short of the deadline, so that an answer which the node holds until the last moment still counts. */

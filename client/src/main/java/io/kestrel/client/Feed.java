@@ -4,7 +4,8 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.protocol.Wire;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.direct.EventPage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,10 +23,9 @@ import org.jspecify.annotations.Nullable;
  * A stream from a node that is taken a piece at a time. It reads only a megabyte ahead, so a slow taker slows only its
  * own stream. If the node fails or goes silent, it carries on from the last message on another.
  *
- * @param <W> a message on the wire
  * @param <T> a message in the model
  */
-final class Feed<W, T> {
+final class Feed<T> {
     private static final int AHEAD_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 256;
 
@@ -33,19 +33,14 @@ final class Feed<W, T> {
     private static final int LONGEST_PAUSE_TICKS = Loop.ticksIn(500);
 
     /** What is being streamed, and how far it has come. */
-    interface Source<W, T> {
-        ClientCall<?, W> open(Node node, ClientCall.Listener<W> listener);
-
-        /** Empty if the message does not name it. */
-        String history(W message);
-
-        List<Wire.StoredEvent> events(W message);
+    interface Source<T> {
+        ClientCall<?, EventPage> open(Node node, ClientCall.Listener<EventPage> listener);
 
         /** Consecutive messages as one. */
         T join(List<T> messages);
 
         /** Also moves the point from which the next {@code open} starts. */
-        T decode(W message);
+        T decode(EventPage message);
 
         /** False if the last message shows that its node, though alive, is being left behind. */
         boolean keepsUp();
@@ -55,7 +50,7 @@ final class Feed<W, T> {
     }
 
     private final Route route;
-    private final Source<W, T> source;
+    private final Source<T> source;
     private final int patienceTicks;
     private final @Nullable Duration giveUpAfter;
     private final List<T> arrived = new ArrayList<>();
@@ -70,7 +65,7 @@ final class Feed<W, T> {
     private long resumeAtTick;
 
     /** @param giveUpAfter how long to keep trying while no node serves it; null for ever */
-    Feed(Route route, Source<W, T> source, int patienceTicks, @Nullable Duration giveUpAfter) {
+    Feed(Route route, Source<T> source, int patienceTicks, @Nullable Duration giveUpAfter) {
         this.route = route;
         this.source = source;
         this.patienceTicks = patienceTicks;
@@ -135,8 +130,8 @@ final class Feed<W, T> {
         next.requestIfRoom();
     }
 
-    private void receive(Leg from, W message, long bytes) {
-        String history = source.history(message);
+    private void receive(Leg from, EventPage message, long bytes) {
+        String history = message.history();
         if (!history.isEmpty() && !route.acceptHistory(history)) {
             lose(from.node, Failures.unavailable(from.node.address + " answers from another history"));
             return;
@@ -199,10 +194,10 @@ final class Feed<W, T> {
         hand();
     }
 
-    private long weigh(W message) {
+    private static long weigh(EventPage message) {
         long bytes = OVERHEAD_BYTES;
-        for (Wire.StoredEvent stored : source.events(message))
-            bytes += OVERHEAD_BYTES + stored.getEvent().getData().size();
+        for (StoredEvent stored : message.matches().events())
+            bytes += OVERHEAD_BYTES + stored.event().data().size();
         return bytes;
     }
 
@@ -212,12 +207,12 @@ final class Feed<W, T> {
     }
 
     /** The part of the stream that one node serves. Whatever it says once it has been dropped is ignored. */
-    private final class Leg extends ClientCall.Listener<W> {
+    private final class Leg extends ClientCall.Listener<EventPage> {
         final Node node;
         final AtomicBoolean paused = new AtomicBoolean();
 
         @Nullable
-        ClientCall<?, W> call;
+        ClientCall<?, EventPage> call;
 
         int quietTicks;
 
@@ -231,7 +226,7 @@ final class Feed<W, T> {
         }
 
         @Override
-        public void onMessage(W message) {
+        public void onMessage(EventPage message) {
             long bytes = weigh(message);
             bytesAhead.addAndGet(bytes);
             route.loop.later(() -> {

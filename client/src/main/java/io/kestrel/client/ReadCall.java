@@ -8,46 +8,40 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.FromWire;
-import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
-import java.util.function.Consumer;
+import io.kestrel.protocol.direct.RequestCodec;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */
 final class ReadCall<T> extends Call<T> {
-    private final Consumer<Wire.Request.Builder> request;
+
     private final Function<Wire.Reply, T> decoder;
     private final ToLongFunction<T> head;
 
-    private ReadCall(
-            long deadlineNanos,
-            Consumer<Wire.Request.Builder> request,
-            Function<Wire.Reply, T> decoder,
-            ToLongFunction<T> head) {
-        super(Kind.READ, deadlineNanos);
-        this.request = request;
+    private ReadCall(long deadlineNanos, byte[] request, Function<Wire.Reply, T> decoder, ToLongFunction<T> head) {
+        super(Kind.READ, request, deadlineNanos);
         this.decoder = decoder;
         this.head = head;
     }
 
     static ReadCall<ReadResult> of(Read read, long deadlineNanos) {
         Limits.validate(read);
-        Wire.Read wire = ToWire.read(read);
+
         return new ReadCall<>(
                 deadlineNanos,
-                request -> request.setRead(wire),
+                RequestCodec.read(read),
                 reply -> FromWire.readResult(reply.getRead()),
                 result -> result.head().value());
     }
 
     static ReadCall<KeyLookup> of(String key, Consistency consistency, long deadlineNanos) {
         Limits.validateKey(key);
-        Wire.LookUp wire = ToWire.lookUp(key, consistency);
+
         return new ReadCall<>(
                 deadlineNanos,
-                request -> request.setLookUp(wire),
+                RequestCodec.lookUp(key, consistency),
                 reply -> FromWire.keyLookup(reply.getLookUp()),
                 found -> found.head().value());
     }
@@ -57,11 +51,6 @@ final class ReadCall<T> extends Call<T> {
                 ? atLeast.position().value()
                 : Long.MAX_VALUE;
         return this;
-    }
-
-    @Override
-    void writeTo(Wire.Request.Builder builder) {
-        request.accept(builder);
     }
 
     @Override

@@ -37,7 +37,7 @@ abstract class Route {
     final Loop loop;
     final ChannelCredentials credentials;
     final Counters counters = new Counters();
-    final Set<Feed<?, ?>> feeds = new HashSet<>();
+    final Set<Feed<?>> feeds = new HashSet<>();
     private final int mostCalls;
     private final Set<Call<?>> calls = new LinkedHashSet<>();
     private long earliestDeadlineNanos;

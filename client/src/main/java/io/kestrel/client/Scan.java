@@ -8,10 +8,9 @@ import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
-import io.kestrel.protocol.FromWire;
-import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
-import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.EventPage;
+import io.kestrel.protocol.direct.PageCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -26,7 +25,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
     private static final int PATIENCE_TICKS = Loop.ticksIn(3_000);
     private static final int SINGLE_NODE_PATIENCE_TICKS = Loop.ticksIn(60_000);
 
-    private final Feed<Wire.Page, Matches> feed;
+    private final Feed<Matches> feed;
     private final Position head;
     private Matches page;
     private int index;
@@ -78,7 +77,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         feed.close();
     }
 
-    private static final class Source implements Feed.Source<Wire.Page, Matches> {
+    private static final class Source implements Feed.Source<Matches> {
         private final Route route;
         private Selection rest;
         private Consistency consistency;
@@ -91,34 +90,24 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         }
 
         @Override
-        public ClientCall<?, Wire.Page> open(Node node, ClientCall.Listener<Wire.Page> listener) {
+        public ClientCall<?, EventPage> open(Node node, ClientCall.Listener<EventPage> listener) {
             return Unary.start(
                     node,
-                    StoreGrpc.getScanMethod(),
+                    PageCodec.SCAN,
                     CallOptions.DEFAULT,
                     ToWire.scan(rest, consistency, route.history()),
                     listener);
         }
 
         @Override
-        public String history(Wire.Page message) {
-            return message.getHistory();
-        }
-
-        @Override
-        public Matches decode(Wire.Page message) {
-            Position fixed = Objects.requireNonNullElse(head, Position.of(message.getHead()));
+        public Matches decode(EventPage message) {
+            Position fixed = Objects.requireNonNullElse(head, message.reach());
             head = fixed;
             route.see(fixed.value());
-            Matches matches = FromWire.matches(message.getMatches());
+            Matches matches = message.matches();
             rest = WholeReads.rest(rest, matches.events(), fixed);
             consistency = Consistency.atLeast(fixed);
             return matches;
-        }
-
-        @Override
-        public List<Wire.StoredEvent> events(Wire.Page message) {
-            return message.getMatches().getEventsList();
         }
 
         @Override

@@ -7,10 +7,9 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
-import io.kestrel.protocol.FromWire;
-import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
-import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.EventPage;
+import io.kestrel.protocol.direct.PageCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +27,7 @@ public final class Subscription implements AutoCloseable {
 
     private static final int SINGLE_NODE_PATIENCE_TICKS = Loop.ticksIn(30_000);
 
-    private final Feed<Wire.Delivery, Delivery> feed;
+    private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
         Limits.validate(query);
@@ -77,7 +76,7 @@ public final class Subscription implements AutoCloseable {
         feed.close();
     }
 
-    private static final class Source implements Feed.Source<Wire.Delivery, Delivery> {
+    private static final class Source implements Feed.Source<Delivery> {
         private final Route route;
         private final Query query;
         private Position through;
@@ -90,33 +89,23 @@ public final class Subscription implements AutoCloseable {
         }
 
         @Override
-        public ClientCall<?, Wire.Delivery> open(Node node, ClientCall.Listener<Wire.Delivery> listener) {
+        public ClientCall<?, EventPage> open(Node node, ClientCall.Listener<EventPage> listener) {
             return Unary.start(
                     node,
-                    StoreGrpc.getSubscribeMethod(),
+                    PageCodec.SUBSCRIBE,
                     CallOptions.DEFAULT,
                     ToWire.subscribe(query, through, route.history()),
                     listener);
         }
 
         @Override
-        public String history(Wire.Delivery message) {
-            return message.getHistory();
-        }
-
-        @Override
-        public Delivery decode(Wire.Delivery message) {
-            Delivery delivery = FromWire.delivery(message);
+        public Delivery decode(EventPage message) {
+            Delivery delivery = new Delivery(message.matches().events(), message.reach());
             advanced = delivery.through().isAfter(through);
             if (advanced) through = delivery.through();
             else route.findHead();
             route.see(delivery.through().value());
             return delivery;
-        }
-
-        @Override
-        public List<Wire.StoredEvent> events(Wire.Delivery message) {
-            return message.getEventsList();
         }
 
         @Override

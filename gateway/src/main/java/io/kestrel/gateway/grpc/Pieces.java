@@ -1,37 +1,44 @@
 package io.kestrel.gateway.grpc;
 
-import com.google.protobuf.Message;
+import io.kestrel.model.Event;
 import io.kestrel.model.StoredEvent;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /** Cuts a page of events into messages of a size that any client accepts. */
 public final class Pieces {
     /** Most gRPC clients accept 4 MiB a message unless they are told otherwise. */
     private static final int PIECE_BYTES = 1 << 20;
 
+    private static final int FRAMING_BYTES = 96;
+    private static final int MOST_BYTES_A_CHAR = 3;
+
     /** Only the last piece can be empty, and there is always one. */
-    public interface Sink<M> {
-        void accept(List<M> piece, boolean last);
+    public interface Sink {
+        void accept(List<StoredEvent> piece, boolean last);
     }
 
     private Pieces() {}
 
-    public static <M extends Message> void split(
-            List<StoredEvent> events, Function<StoredEvent, M> encode, Sink<M> sink) {
-        List<M> piece = new ArrayList<>(events.size());
+    public static void split(List<StoredEvent> events, Sink sink) {
+        int from = 0;
         int bytes = 0;
-        for (StoredEvent event : events) {
-            M message = encode.apply(event);
-            if (!piece.isEmpty() && bytes + message.getSerializedSize() > PIECE_BYTES) {
-                sink.accept(piece, false);
-                piece = new ArrayList<>();
+        for (int i = 0; i < events.size(); i++) {
+            int eventBytes = mostBytesOf(events.get(i).event());
+            if (i > from && bytes + eventBytes > PIECE_BYTES) {
+                sink.accept(events.subList(from, i), false);
+                from = i;
                 bytes = 0;
             }
-            piece.add(message);
-            bytes += message.getSerializedSize();
+            bytes += eventBytes;
         }
-        sink.accept(piece, true);
+        sink.accept(from == 0 ? events : events.subList(from, events.size()), true);
+    }
+
+    private static int mostBytesOf(Event event) {
+        int chars = event.type().length();
+        for (String tag : event.tags()) chars += tag.length() + 1;
+        for (var entry : event.metadata().entrySet())
+            chars += entry.getKey().length() + entry.getValue().length() + 4;
+        return FRAMING_BYTES + event.data().size() + MOST_BYTES_A_CHAR * chars;
     }
 }

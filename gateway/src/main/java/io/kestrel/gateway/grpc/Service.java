@@ -3,7 +3,6 @@ package io.kestrel.gateway.grpc;
 import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.grpc.Deadline;
-import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -18,8 +17,8 @@ import io.kestrel.gateway.door.Desk;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.CallErrors;
+import io.kestrel.protocol.direct.Encoded;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -212,16 +211,7 @@ public final class Service {
 
         @Override
         public byte[] parse(InputStream stream) {
-            try {
-                if (!(stream instanceof KnownLength)) return stream.readAllBytes();
-                byte[] bytes = new byte[stream.available()];
-                stream.readNBytes(bytes, 0, bytes.length);
-                return bytes;
-            } catch (IOException e) {
-                throw Status.INVALID_ARGUMENT
-                        .withDescription("the message cannot be read: " + e.getMessage())
-                        .asRuntimeException();
-            }
+            return Encoded.readAll(stream);
         }
     }
 }

@@ -7,6 +7,7 @@ import io.kestrel.gateway.door.Transport;
 import io.kestrel.model.Append;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
@@ -15,6 +16,9 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.EventPage;
+import io.kestrel.protocol.direct.PageCodec;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** {@code kestrel.v1.Store}. */
@@ -30,8 +34,8 @@ final class StoreService {
                 .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))
                 .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
-                .streaming(StoreGrpc.getScanMethod(), StoreService::scan)
-                .streaming(StoreGrpc.getSubscribeMethod(), StoreService::subscribe)
+                .streaming(PageCodec.SCAN, StoreService::scan)
+                .streaming(PageCodec.SUBSCRIBE, StoreService::subscribe)
                 .build();
     }
 
@@ -58,49 +62,38 @@ final class StoreService {
                 call.lookUp(request.getKey(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
     }
 
-    private static void scan(Wire.ScanRequest request, Call call, Consumer<Wire.Page> out) {
+    private static void scan(Wire.ScanRequest request, Call call, Consumer<EventPage> out) {
         FromWire.requireKnownFields(request);
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Selection selection = FromWire.selection(request.getSelection());
         Limits.validate(selection.query());
         Snapshot snapshot = call.snapshot(FromWire.consistency(request.hasAtLeast(), request.getAtLeast()));
-        var page = Wire.Page.newBuilder().setHead(snapshot.head().value()).setHistory(ToWire.uuid(call.history()));
+        String history = ToWire.uuid(call.history());
         if (selection.mode() == Selection.Mode.COUNT) {
-            out.accept(
-                    page.setMatches(ToWire.matches(snapshot.select(selection))).build());
+            out.accept(new EventPage(snapshot.select(selection), snapshot.head(), history));
             return;
         }
         call.scan(
                 snapshot,
                 selection,
-                (events, truncated) -> Pieces.split(events, ToWire::storedEvent, (piece, last) -> {
-                    out.accept(page.setMatches(Wire.Matches.newBuilder()
-                                    .addAllEvents(piece)
-                                    .setCount(piece.size())
-                                    .setTruncated(last && truncated))
-                            .build());
-                    page.clearHistory();
-                }));
+                (events, truncated) -> Pieces.split(
+                        events,
+                        (piece, last) -> out.accept(
+                                new EventPage(Matches.of(piece, last && truncated), snapshot.head(), history))));
     }
 
-    private static void subscribe(Wire.SubscribeRequest request, Call call, Consumer<Wire.Delivery> out) {
+    private static void subscribe(Wire.SubscribeRequest request, Call call, Consumer<EventPage> out) {
         FromWire.requireKnownFields(request);
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Position after = FromWire.position("after", request.getAfter());
         call.subscribe(
                 FromWire.query(request.getQuery()),
                 after,
-                () -> out.accept(Wire.Delivery.newBuilder()
-                        .setThrough(after.value())
-                        .setHistory(ToWire.uuid(call.history()))
-                        .build()),
-                delivery -> Pieces.split(delivery.events(), ToWire::storedEvent, (piece, last) -> {
-                    long through =
-                            last ? delivery.through().value() : piece.getLast().getPosition();
-                    out.accept(Wire.Delivery.newBuilder()
-                            .addAllEvents(piece)
-                            .setThrough(through)
-                            .build());
+                () -> out.accept(new EventPage(Matches.of(List.of(), false), after, ToWire.uuid(call.history()))),
+                delivery -> Pieces.split(delivery.events(), (piece, last) -> {
+                    Position through =
+                            last ? delivery.through() : piece.getLast().position();
+                    out.accept(new EventPage(Matches.of(piece, false), through, ""));
                 }));
     }
 }

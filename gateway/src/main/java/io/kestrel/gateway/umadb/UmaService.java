@@ -97,8 +97,8 @@ public final class UmaService {
         for (int from = 0; from < events.size(); from += most) {
             Pieces.split(
                     events.subList(from, Math.min(events.size(), from + most)),
-                    UmaWire::sequenced,
-                    (piece, _) -> sink.accept(piece));
+                    (piece, _) ->
+                            sink.accept(piece.stream().map(UmaWire::sequenced).toList()));
         }
     }
 }

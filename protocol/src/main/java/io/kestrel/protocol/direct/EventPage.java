@@ -1,0 +1,12 @@
+package io.kestrel.protocol.direct;
+
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+
+/**
+ * A {@code Delivery} or a {@code Page}: one message of a stream of events.
+ *
+ * @param reach a delivery's {@code through}, or a page's {@code head}
+ * @param history may be empty, except in a stream's first message
+ */
+public record EventPage(Matches matches, Position reach, String history) {}

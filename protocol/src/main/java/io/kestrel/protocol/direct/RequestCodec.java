@@ -1,0 +1,115 @@
+package io.kestrel.protocol.direct;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import io.kestrel.protocol.Wire;
+
+/** Writes the {@code call} of a {@code Request}: the part that is the same in every attempt. */
+public final class RequestCodec {
+    private static final int TYPICAL_QUERY_BYTES = 96;
+
+    private RequestCodec() {}
+
+    public static byte[] append(Append append) {
+        ProtoWriter out = new ProtoWriter(expectedBytes(append));
+        write(out, Wire.Request.APPEND_FIELD_NUMBER, append);
+        return out.toByteArray();
+    }
+
+    public static byte[] group(Group group) {
+        ProtoWriter out = new ProtoWriter(
+                group.members().stream().mapToInt(RequestCodec::expectedBytes).sum());
+        int mark = out.begin(Wire.Request.GROUP_FIELD_NUMBER);
+        write(out, Wire.Group.SHARED_FIELD_NUMBER, group.shared());
+        for (Append member : group.members()) write(out, Wire.Group.MEMBERS_FIELD_NUMBER, member);
+        out.end(mark);
+        return out.toByteArray();
+    }
+
+    public static byte[] read(Read read) {
+        ProtoWriter out =
+                new ProtoWriter(TYPICAL_QUERY_BYTES * read.selections().size());
+        int mark = out.begin(Wire.Request.READ_FIELD_NUMBER);
+        for (Selection selection : read.selections()) write(out, Wire.Read.SELECTIONS_FIELD_NUMBER, selection);
+        write(out, Wire.Read.AT_LEAST_FIELD_NUMBER, read.consistency());
+        out.end(mark);
+        return out.toByteArray();
+    }
+
+    public static byte[] lookUp(String key, Consistency consistency) {
+        ProtoWriter out = new ProtoWriter(TYPICAL_QUERY_BYTES);
+        int mark = out.begin(Wire.Request.LOOK_UP_FIELD_NUMBER);
+        out.text(Wire.LookUp.KEY_FIELD_NUMBER, key);
+        write(out, Wire.LookUp.AT_LEAST_FIELD_NUMBER, consistency);
+        out.end(mark);
+        return out.toByteArray();
+    }
+
+    private static int expectedBytes(Append append) {
+        int bytes = TYPICAL_QUERY_BYTES * (1 + append.condition().clauses().size());
+        for (Event event : append.events()) bytes += EventCodec.expectedBytes(event);
+        return bytes;
+    }
+
+    private static void write(ProtoWriter out, int field, Append append) {
+        int mark = out.begin(field);
+        for (Event event : append.events()) EventCodec.write(out, Wire.Append.EVENTS_FIELD_NUMBER, event);
+        write(out, Wire.Append.CONDITION_FIELD_NUMBER, append.condition());
+        out.text(Wire.Append.KEY_FIELD_NUMBER, append.key());
+        out.flag(Wire.Append.WANTS_MISSED_FIELD_NUMBER, append.wantsMissed());
+        out.end(mark);
+    }
+
+    private static void write(ProtoWriter out, int field, Condition condition) {
+        for (Clause clause : condition.clauses()) {
+            int mark = out.begin(field);
+            write(out, Wire.Clause.QUERY_FIELD_NUMBER, clause.query());
+            out.number(Wire.Clause.AFTER_FIELD_NUMBER, clause.after().value());
+            out.number(Wire.Clause.TOLERATE_FIELD_NUMBER, clause.tolerate());
+            out.end(mark);
+        }
+    }
+
+    private static void write(ProtoWriter out, int field, Selection selection) {
+        int mark = out.begin(field);
+        write(out, Wire.Selection.QUERY_FIELD_NUMBER, selection.query());
+        out.number(Wire.Selection.AFTER_FIELD_NUMBER, selection.after().value());
+        if (!selection.before().equals(Position.END))
+            out.presentNumber(
+                    Wire.Selection.BEFORE_FIELD_NUMBER, selection.before().value());
+        out.number(
+                Wire.Selection.MODE_FIELD_NUMBER,
+                switch (selection.mode()) {
+                    case FORWARDS -> Wire.Selection.Mode.FORWARDS_VALUE;
+                    case BACKWARDS -> Wire.Selection.Mode.BACKWARDS_VALUE;
+                    case COUNT -> Wire.Selection.Mode.COUNT_VALUE;
+                });
+        if (selection.limit() != Selection.NO_LIMIT)
+            out.presentNumber(Wire.Selection.LIMIT_FIELD_NUMBER, selection.limit());
+        out.end(mark);
+    }
+
+    private static void write(ProtoWriter out, int field, Query query) {
+        int mark = out.begin(field);
+        for (Query.Item item : query.items()) {
+            int itemMark = out.begin(Wire.Query.ITEMS_FIELD_NUMBER);
+            out.texts(Wire.QueryItem.TYPES_FIELD_NUMBER, item.types());
+            out.texts(Wire.QueryItem.TAGS_FIELD_NUMBER, item.tags());
+            out.end(itemMark);
+        }
+        out.end(mark);
+    }
+
+    private static void write(ProtoWriter out, int field, Consistency consistency) {
+        if (consistency instanceof Consistency.AtLeast reach)
+            out.presentNumber(field, reach.position().value());
+    }
+}

@@ -1,0 +1,166 @@
+package io.kestrel.protocol.direct;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import io.kestrel.model.Append;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Data;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The generated code is the authority on the wire format. */
+class DirectCodecTest {
+    private static final int ROUNDS = 2000;
+    private static final String[] ALPHABET = {"a", "b", ":", "\0", "é", "€", "\uD83C\uDFAB"};
+
+    private final Random random = new Random(1);
+
+    @Test
+    void requestsHaveTheBytesThatGeneratedCodeGivesThem() {
+        for (int round = 0; round < ROUNDS; round++) {
+            Append append = append();
+            Group group = new Group(condition(), some(3, this::append));
+            Read read = new Read(
+                    some(3, this::selection),
+                    random.nextBoolean() ? Consistency.FRESH : Consistency.atLeast(position()));
+            UUID history = new UUID(random.nextLong(), random.nextLong());
+            long id = 1 + number();
+
+            RequestsMessage message = new RequestsMessage();
+            message.add(id, 5000, RequestCodec.append(append));
+            message.add(2, 0, RequestCodec.group(group));
+            message.add(3, 1, RequestCodec.read(read));
+            message.add(4, 1, RequestCodec.lookUp(append.key(), read.consistency()));
+            message.pin(history);
+
+            Wire.Requests expected = Wire.Requests.newBuilder()
+                    .addRequests(request(id, 5000).setAppend(ToWire.append(append)))
+                    .addRequests(request(2, 0).setGroup(ToWire.group(group)))
+                    .addRequests(request(3, 1).setRead(ToWire.read(read)))
+                    .addRequests(request(4, 1).setLookUp(ToWire.lookUp(append.key(), read.consistency())))
+                    .setHistory(history.toString())
+                    .build();
+            assertThat(Encoded.readAll(RequestsMessage.EXCHANGE.streamRequest(message.finish())))
+                    .isEqualTo(expected.toByteArray());
+        }
+    }
+
+    @Test
+    void pagesAreWrittenAndReadAsGeneratedCodeDoes() {
+        for (int round = 0; round < ROUNDS; round++) {
+            List<StoredEvent> events = some(4, () -> new StoredEvent(position(), random.nextLong(), event()));
+            Position reach = position();
+            String history = text();
+            Matches matches = new Matches(events, number(), random.nextBoolean());
+
+            assertSame(
+                    PageCodec.SUBSCRIBE,
+                    new EventPage(Matches.of(events, false), reach, history),
+                    ToWire.delivery(new Delivery(events, reach)).toBuilder()
+                            .setHistory(history)
+                            .build());
+            assertSame(
+                    PageCodec.SCAN,
+                    new EventPage(matches, reach, history),
+                    Wire.Page.newBuilder()
+                            .setHead(reach.value())
+                            .setMatches(ToWire.matches(matches))
+                            .setHistory(history)
+                            .build());
+        }
+    }
+
+    @Test
+    void aFieldFromANewerNodeIsPassedOver() {
+        ProtoWriter out = new ProtoWriter(0);
+        out.text(99, "new");
+        out.number(Wire.Delivery.THROUGH_FIELD_NUMBER, 7);
+
+        assertThat(PageCodec.SUBSCRIBE
+                        .parseResponse(new ByteArrayInputStream(out.toByteArray()))
+                        .reach())
+                .isEqualTo(Position.of(7));
+    }
+
+    private static void assertSame(MethodDescriptor<?, EventPage> method, EventPage page, Message generated) {
+        assertThat(Encoded.readAll(method.streamResponse(page))).isEqualTo(generated.toByteArray());
+        assertThat(method.parseResponse(new ByteArrayInputStream(generated.toByteArray())))
+                .isEqualTo(page);
+    }
+
+    private static Wire.Request.Builder request(long id, int timeoutMillis) {
+        return Wire.Request.newBuilder().setId(id).setTimeoutMillis(timeoutMillis);
+    }
+
+    private Append append() {
+        return new Append(some(3, this::event), condition(), text(), random.nextBoolean());
+    }
+
+    private Event event() {
+        // Around the sizes at which a length takes another byte.
+        byte[] data = new byte[Math.max(0, List.of(0, 127, 16_383).get(random.nextInt(3)) + random.nextInt(-60, 4))];
+        random.nextBytes(data);
+        UUID id = random.nextBoolean() ? null : new UUID(random.nextLong(), random.nextLong());
+        return new Event(
+                text(),
+                some(4, this::text),
+                Data.wrap(data),
+                id,
+                random.nextBoolean() ? Map.of() : Map.of(text(), text()));
+    }
+
+    private Condition condition() {
+        return new Condition(some(2, () -> new Clause(query(), position(), number())));
+    }
+
+    private Selection selection() {
+        return new Selection(
+                query(),
+                position(),
+                random.nextBoolean() ? Position.END : position(),
+                Selection.Mode.values()[random.nextInt(3)],
+                random.nextBoolean() ? Selection.NO_LIMIT : number());
+    }
+
+    private Query query() {
+        return new Query(some(2, () -> new Query.Item(some(2, this::text), some(2, this::text))));
+    }
+
+    private Position position() {
+        return Position.of(number());
+    }
+
+    private long number() {
+        return random.nextInt(4) == 0 ? 0 : random.nextLong() >>> random.nextInt(2, 64);
+    }
+
+    private String text() {
+        int letters = random.nextBoolean() ? 3 : ALPHABET.length;
+        return String.join("", some(random.nextInt(8) == 0 ? 200 : 6, () -> ALPHABET[random.nextInt(letters)]));
+    }
+
+    private <T> List<T> some(int most, Supplier<T> one) {
+        return Stream.generate(one).limit(random.nextInt(most + 1)).toList();
+    }
+}
