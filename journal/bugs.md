@@ -19,3 +19,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - On two busy cores, a request from another history reached a handler just after an empty node had taken up its own: peers were vetted only on connecting, and closing their sockets raced with the reader. Each request is now vetted. `PeerNetworkTest.anotherClusterOrHistoryReachesNoHandler`
 - A leader that had been deposed without knowing it answered Conflict to a key that its successor had already acknowledged under another condition, and the checker looked for the key only up to the position that a Conflict names. A Conflict now waits for a majority to confirm the leader. Found in review. `CommitPathTest.aLeaderThatIsCutOffCallsNothingAConflictSinceItsSuccessorMayHaveAcknowledgedTheKey`
 - One small append whose clauses named two busy tags together held an event loop for a third of a second on a log of 400,000 events, since "needs only memory" was taken for "cheap"; and a count went on walking after its deadline. Walks now have a time limit: on an event loop 0.2 ms, after which the append moves to the fair pool, and there the caller's deadline. Found in review. `ExpensiveQueryTest`
+- A node restored from a backup, started beside a running cluster, had its log compared with that cluster's and set aside. It now stays out of healing until `init`. `BackupTest.aRestoredFolderNeitherJoinsARunningClusterNorFoundsOneWithOtherEvents`

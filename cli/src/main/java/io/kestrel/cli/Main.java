@@ -1,5 +1,7 @@
 package io.kestrel.cli;
 
+import io.kestrel.cli.backup.BackupCommand;
+import io.kestrel.cli.backup.RestoreCommand;
 import io.kestrel.cli.bench.BenchCommand;
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
@@ -58,6 +60,8 @@ public final class Main {
             StatusCommand.class,
             MemberCommand.class,
             VerifyCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             BenchCommand.class,
             TortureCommand.class);
 

@@ -1,7 +1,9 @@
 package io.kestrel.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
 import io.kestrel.model.Verification;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
@@ -75,6 +77,17 @@ public final class Admin {
         AdminWire.Verification found = Loop.await(
                 onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getVerifyMethod(), request, timeout)));
         return StatusWire.fromWire(found);
+    }
+
+    /** For backups: committed batches from the node at the client's first address, beginning with the one that holds {@code position}. */
+    public List<byte[]> batches(UUID history, Position position) {
+        var request = AdminWire.BatchesRequest.newBuilder()
+                .setHistory(history.toString())
+                .setPosition(position.value())
+                .build();
+        AdminWire.BatchPage page = Loop.await(
+                onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
+        return page.getBatchesList().stream().map(ByteString::toByteArray).toList();
     }
 
     CompletableFuture<NodeStatus> status() {

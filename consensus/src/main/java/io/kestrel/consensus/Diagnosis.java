@@ -31,12 +31,25 @@ final class Diagnosis {
     }
 
     static String unfounded(Collection<String> voters, String self, Map<String, Report> peers) {
+        return "this node's folder is empty, and it has met no node that has a history. "
+                + unreachable(voters, self, peers)
+                + "If the cluster is new, start every voter and run `kestrel init --connect NODE`.";
+    }
+
+    static String restored(Collection<String> voters, String self, Map<String, Report> peers) {
+        if (peers.values().stream().anyMatch(peer -> peer.history() != null)) {
+            return "this node holds a restored backup, which never joins a cluster that exists. "
+                    + "Restore on every voter to found a new one, or empty this folder to catch up with the others.";
+        }
+        return "this node holds a restored backup. " + unreachable(voters, self, peers)
+                + "When every voter is running on the same backup, run `kestrel init --connect NODE`.";
+    }
+
+    private static String unreachable(Collection<String> voters, String self, Map<String, Report> peers) {
         List<String> silent = voters.stream()
                 .filter(voter -> !voter.equals(self) && !peers.containsKey(voter))
                 .toList();
-        return "this node's folder is empty, and it has met no node that has a history. "
-                + (silent.isEmpty() ? "" : "It cannot reach " + String.join(", ", silent) + ". ")
-                + "If the cluster is new, start every voter and run `kestrel init --connect NODE`.";
+        return silent.isEmpty() ? "" : "It cannot reach " + String.join(", ", silent) + ". ";
     }
 
     static String leaderless(Report own, Map<String, Report> peers, Voters voters, Quorum quorum) {

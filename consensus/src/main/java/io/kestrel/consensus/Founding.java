@@ -3,12 +3,15 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Identity.Stage;
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.Services;
 import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.LogEntry;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.InvalidRequestException;
 import java.time.Duration;
@@ -29,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * takes up the history itself. Before that moment a new attempt simply starts again. After it, any pledged voter that
  * meets the history takes it up as a founder, so an interrupted founding finishes by itself. An empty node that meets a
  * history to which it never pledged may have been wiped, and joins as one that has lost data.
+ *
+ * <p>Voters may also found on a restored log, if each has the very same one. Such a node never joins a history to which
+ * it did not pledge: Raft would take its entries for that history's own, wherever index and term happen to match.
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
@@ -48,6 +54,8 @@ final class Founding {
     /** The same for every attempt of this process, so that a late message from one cannot spoil the next. */
     private final UUID proposal = UUID.randomUUID();
 
+    private final RestoreMark restoreMark;
+    private final boolean restored;
     private boolean pledgedSinceBoot;
     private boolean takenUp;
 
@@ -56,6 +64,14 @@ final class Founding {
         this.folder = folder;
         this.log = log;
         this.onHistory = onHistory;
+        restoreMark = new RestoreMark(context.options().directory());
+        restored = folder.history() == null && restoreMark.exists();
+        if (restored) restoreMark.requireWhole(log);
+        else closeRestore();
+    }
+
+    boolean isRestored() {
+        return restored;
     }
 
     void serve() {
@@ -66,7 +82,7 @@ final class Founding {
     /** Blocks until this node is confirmed in the new cluster. */
     UUID found() {
         Identity known = folder.identity();
-        boolean unfinished = known != null && known.stage() == Stage.FOUNDER && log.lastIndex() == 0;
+        boolean unfinished = known != null && known.stage() == Stage.FOUNDER && hasNoEntryOfItsOwn();
         if (!unfinished) {
             requireEmpty();
             if (!voters().containsKey(context.id())) {
@@ -104,8 +120,27 @@ final class Founding {
         // A full disk can stop this between the two files, and then it runs again.
         if (folder.history() == null) saveHistory(history, founders);
         folder.saveVote(folder.bootVote());
+        closeRestore();
         takenUp = true;
         onHistory.run();
+    }
+
+    /**
+     * JRaft takes the voters from its options only if its log is empty, so every founder adds the same entry that names
+     * them. The mark goes last, so that a restart in between finishes this.
+     */
+    private void closeRestore() {
+        if (!restoreMark.exists()) return;
+        if (log.lastIndex() > 0 && restoreMark.matches(log)) {
+            Voters founders = Voters.of(
+                    Objects.requireNonNull(folder.identity()).founders().keySet());
+            log.append(List.of(new LogEntry(
+                    log.lastIndex() + 1,
+                    RestoreMark.TERM,
+                    LogEntry.Kind.CONFIGURATION,
+                    founders.writeTo(new Encoder()).toBytes())));
+        }
+        restoreMark.remove();
     }
 
     private void saveHistory(UUID history, Map<String, String> founders) {
@@ -127,6 +162,7 @@ final class Founding {
                 .text(voter)
                 .textMap(voters())
                 .uuid(proposal)
+                .text(startingPoint())
                 .toBytes();
         if (voter.equals(context.id())) {
             onRequest(new Decoder(request));
@@ -151,7 +187,7 @@ final class Founding {
         }
         switch (step) {
             case LEAD -> lead();
-            case PLEDGE -> pledge(in.uuid());
+            case PLEDGE -> pledge(in.uuid(), in.text());
         }
     }
 
@@ -163,19 +199,37 @@ final class Founding {
         }
     }
 
-    private synchronized void pledge(UUID history) {
+    private synchronized void pledge(UUID history, String leadersStartingPoint) {
         requireEmpty();
+        if (!leadersStartingPoint.equals(startingPoint())) {
+            throw InvalidRequestException.malformed(
+                    "cluster",
+                    "%s starts from %s, but the first voter from %s. Restore the same backup on every voter."
+                            .formatted(context.id(), startingPoint(), leadersStartingPoint));
+        }
         folder.saveIdentity(
                 new Identity(context.network().cluster(), context.id(), Stage.PLEDGED, history, voters(), false));
+        // Entries without a vote would look like a loss at the next start.
+        if (restored) folder.saveVote(folder.bootVote());
         pledgedSinceBoot = true;
     }
 
     private void requireEmpty() {
-        if (folder.history() == null && log.lastIndex() == 0) return;
+        if (folder.history() == null && hasNoEntryOfItsOwn()) return;
         throw InvalidRequestException.malformed(
                 "cluster",
                 "already founded: %s holds its history. A cluster is founded only once, and an empty node rejoins it by itself."
                         .formatted(context.id()));
+    }
+
+    private boolean hasNoEntryOfItsOwn() {
+        return log.lastIndex() == 0 || (restored && log.termAt(log.lastIndex()) == RestoreMark.TERM);
+    }
+
+    private String startingPoint() {
+        if (log.lastIndex() == 0) return "an empty folder";
+        return "%d events with hash %s"
+                .formatted(log.head().position(), log.head().hash());
     }
 
     private Map<String, String> voters() {

@@ -51,6 +51,7 @@ final class Search {
             noHistoryHeardNanos = now;
             return;
         }
+        if (founding.isRestored() && !founding.isPledgedTo(chosen)) return;
         // The first to answer could be on a foreign disk, so the others get a moment to disagree.
         if (founding.isPledgedTo(chosen) || now - noHistoryHeardNanos > 2 * SEARCHING_INTERVAL_NANOS) {
             files.start(() -> founding.takeUp(Objects.requireNonNull(chosen.history()), chosen.founders()));

@@ -181,6 +181,8 @@ final class Voter implements Consensus {
 
     @Override
     public @Nullable String waitingFor() {
+        if (history() == null && supervisor.founding().isRestored())
+            return Diagnosis.restored(voters().all(), context.id(), supervisor.peers());
         if (history() == null) return Diagnosis.unfounded(voters().all(), context.id(), supervisor.peers());
         if (supervisor.raft() == null)
             return Objects.requireNonNullElse(supervisor.trouble(), "the end of the log to be read.");

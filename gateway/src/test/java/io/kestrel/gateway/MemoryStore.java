@@ -190,6 +190,11 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public List<byte[]> batches(Position position) {
+        return List.of();
+    }
+
+    @Override
     public CompletableFuture<Void> vouch() {
         return step("vouch");
     }

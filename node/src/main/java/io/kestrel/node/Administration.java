@@ -1,6 +1,9 @@
 package io.kestrel.node;
 
+import io.kestrel.model.Position;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,4 +26,11 @@ public interface Administration {
 
     /** Reads all of this node's data now, repairs what it can, and compares its hash chain with the other voters'. */
     CompletableFuture<Verification> verify();
+
+    /**
+     * About a megabyte of committed batches as the log holds them, beginning with the one that holds {@code position}. Blocks.
+     *
+     * @throws UnavailableException if this node is not ready, has not come so far, or finds its copy damaged
+     */
+    List<byte[]> batches(Position position);
 }

@@ -1,7 +1,10 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.model.Position;
 import io.kestrel.model.Verification;
+import io.kestrel.node.read.Export;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -36,6 +39,11 @@ record NodeAdministration(Supplier<Assembly> assembly) implements Administration
     @Override
     public CompletableFuture<Verification> verify() {
         return assembly.get().healing().verify();
+    }
+
+    @Override
+    public List<byte[]> batches(Position position) {
+        return Export.from(assembly.get().state(), position.value());
     }
 
     private Consensus consensus() {

@@ -3,7 +3,9 @@ package io.kestrel.cli.remote;
 import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.cluster.UpCommand;
+import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.client.NodeHandle;
 import io.kestrel.lab.cluster.ClusterFile;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Files;
@@ -52,7 +54,7 @@ public final class Connection {
         return timeoutOr(DEFAULT_TIMEOUT);
     }
 
-    Duration timeoutOr(Duration usual) {
+    public Duration timeoutOr(Duration usual) {
         if (timeoutSeconds == null) return usual;
         if (timeoutSeconds < 0.001 || !Double.isFinite(timeoutSeconds))
             throw CommandFailure.invalid("--timeout must be a number of seconds above 0.");
@@ -61,6 +63,10 @@ public final class Connection {
 
     public KestrelClient open() {
         return KestrelClient.builder(addresses()).timeout(timeout()).build();
+    }
+
+    public NodeHandle openNode(ClientRuntime runtime, String address) {
+        return NodeHandle.open(runtime, address);
     }
 
     /** The client gives only its last reason for failing, which need not say whom it tried. */

@@ -1,11 +1,14 @@
 package io.kestrel.gateway.grpc;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.door.DeclinedException;
 import io.kestrel.gateway.door.Desk;
+import io.kestrel.model.Position;
 import io.kestrel.node.Administration;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.StatusWire;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,7 +39,16 @@ final class AdminService {
                 .unary(
                         AdminGrpc.getVerifyMethod(),
                         (_, _) -> StatusWire.toWire(DeclinedException.await(admin.verify())))
+                .unary(AdminGrpc.getBatchesMethod(), (request, _) -> batches(desk, admin, request))
                 .build();
+    }
+
+    private static AdminWire.BatchPage batches(Desk desk, Administration admin, AdminWire.BatchesRequest request) {
+        desk.requireHistory(FromWire.uuid("history", request.getHistory()));
+        var page = AdminWire.BatchPage.newBuilder();
+        for (byte[] batch : admin.batches(Position.of(Math.max(0, request.getPosition()))))
+            page.addBatches(UnsafeByteOperations.unsafeWrap(batch));
+        return page.build();
     }
 
     private static AdminWire.Done done(CompletableFuture<Void> step) {

@@ -229,7 +229,8 @@ public final class LocalCluster implements AutoCloseable {
         return options.detached();
     }
 
-    synchronized void save() {
+    /** Writes {@code cluster.json}. Starting a node does so too. */
+    public synchronized void save() {
         List<ClusterFile.Node> entries = nodes.stream()
                 .map(node -> new ClusterFile.Node(
                         node.id(),

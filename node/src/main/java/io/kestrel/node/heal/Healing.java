@@ -1,6 +1,7 @@
 package io.kestrel.node.heal;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.DamagedLogException;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +57,12 @@ public final class Healing implements AutoCloseable {
         this.log = log;
         this.incidents = incidents;
         this.remedy = remedy;
-        voters = new Voters(config.id(), network, config.consensus().voters());
+        // A restored log is no history's until init, so it may neither judge the log of a running cluster nor be judged
+        // by it.
+        BooleanSupplier apart = new RestoreMark(config.folder())::exists;
+        voters = new Voters(config.id(), network, config.consensus().voters(), apart);
         mender = new Mender(log.repair(), voters, incidents, this::durableIndex, remedy);
-        witness = new Witness(log, this::isAgreed);
+        witness = new Witness(log, this::isAgreed, apart);
         witness.serveOn(network);
         var mending = new Loop("mender", mender::turn, config.onFatal());
         log.repair().onDamage(mending::signal);

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -35,10 +36,12 @@ final class Voters {
     private final String self;
     private final PeerNetwork network;
     private final Map<String, String> configured;
+    private final BooleanSupplier apart;
     private volatile Supplier<List<Member>> members = List::of;
     private volatile String lastSource = "";
 
-    Voters(String self, PeerNetwork network, Map<String, String> configured) {
+    Voters(String self, PeerNetwork network, Map<String, String> configured, BooleanSupplier apart) {
+        this.apart = apart;
         this.self = self;
         this.network = network;
         this.configured = configured;
@@ -50,6 +53,7 @@ final class Voters {
     }
 
     Roll roll() {
+        if (apart.getAsBoolean()) return new Roll(Map.of(), true);
         Map<String, String> all = new TreeMap<>();
         for (Member member : members.get()) {
             if (member.voter()) all.put(member.id(), member.peerAddress());

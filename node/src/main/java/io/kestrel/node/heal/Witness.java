@@ -4,6 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.Fingerprint;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.node.PeerServices;
+import io.kestrel.node.work.Unavailable;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ final class Witness implements AutoCloseable {
 
     private final SegmentLog log;
     private final BooleanSupplier agreed;
+    private final BooleanSupplier apart;
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
             THREADS,
             THREADS,
@@ -29,7 +31,8 @@ final class Witness implements AutoCloseable {
             new ArrayBlockingQueue<>(MOST_QUEUED),
             Thread.ofPlatform().name("kestrel-witness-", 0).daemon().factory());
 
-    Witness(SegmentLog log, BooleanSupplier agreed) {
+    Witness(SegmentLog log, BooleanSupplier agreed, BooleanSupplier apart) {
+        this.apart = apart;
         this.log = log;
         this.agreed = agreed;
     }
@@ -59,6 +62,7 @@ final class Witness implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> later(Supplier<byte[]> answer) {
+        if (apart.getAsBoolean()) return CompletableFuture.failedFuture(Unavailable.notReady());
         try {
             return CompletableFuture.supplyAsync(answer, threads);
         } catch (RejectedExecutionException busyOrStopping) {

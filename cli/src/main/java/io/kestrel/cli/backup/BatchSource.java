@@ -1,0 +1,63 @@
+package io.kestrel.cli.backup;
+
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.remote.Connection;
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.NodeHandle;
+import io.kestrel.log.Batch;
+import io.kestrel.log.MalformedBatchException;
+import io.kestrel.model.Position;
+import io.kestrel.model.UnavailableException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+
+/** Fetches committed batches of one history from whichever node will give them, staying with one while it does. */
+final class BatchSource implements AutoCloseable {
+    private static final Duration ATTEMPT = Duration.ofSeconds(20);
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+    private final ClientRuntime runtime = ClientRuntime.start(1);
+    private final List<NodeHandle> nodes;
+    private final UUID history;
+    private final Duration patience;
+    private int current;
+
+    BatchSource(Connection connection, List<String> addresses, UUID history, Duration patience) {
+        this.nodes = addresses.stream()
+                .map(address -> connection.openNode(runtime, address))
+                .toList();
+        this.history = history;
+        this.patience = patience;
+    }
+
+    /** At least one batch, beginning with the one that holds {@code position}. */
+    List<Batch> from(long position) {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        for (int tries = 1; ; tries++) {
+            NodeHandle node = nodes.get(current);
+            try {
+                return node.admin(ATTEMPT).batches(history, Position.of(position)).stream()
+                        .map(Batch::parse)
+                        .toList();
+            } catch (UnavailableException | MalformedBatchException e) {
+                if (tries >= nodes.size() && System.nanoTime() - deadlineNanos > 0) {
+                    throw new CommandFailure(
+                            ExitCode.UNAVAILABLE,
+                            "No node gives position %d; %s says: %s. Run the same command again, and it carries on from what it has saved."
+                                    .formatted(position, node.address(), e.getMessage()));
+                }
+            }
+            current = (current + 1) % nodes.size();
+            LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(NodeHandle::close);
+        runtime.close();
+    }
+}

@@ -1,0 +1,209 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.ExitCode;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Query;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.node.Restoration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BackupTest extends RealProcessTest {
+    @Test
+    void aBackupTakenUnderLoadFoundsANewClusterWithTheSameEvents() {
+        start(3);
+        KestrelClient oldClient = client();
+        Append early = sale("early", "ada").withKey("order-1");
+        AppendResult.Committed first = committed(oldClient.append(early));
+        UUID oldHistory = oldClient.history().orElseThrow();
+        Buyers buyers = startBuyers();
+
+        JsonNode full = backUp();
+        buyers.awaitMoreSales();
+        cluster.leader().kill();
+        long acknowledged =
+                committed(oldClient.append(sale("late", "bo"))).last().value();
+        JsonNode incremental = backUp();
+        int head = incremental.get("head").asInt();
+        assertThat(head).isGreaterThanOrEqualTo((int) acknowledged);
+        assertThat(incremental.get("added").asInt())
+                .isEqualTo(head - full.get("head").asInt());
+        buyers.awaitMoreSales();
+        buyers.close();
+        List<StoredEvent> oldLog = logOfEveryNode();
+        cluster.killAll();
+
+        Path again = dir.resolve("restored");
+        CommandRun.of("restore", backup(), "--dir", again.toString(), "--base-port", "0")
+                .succeeded();
+        start(ClusterOptions.in(again).light());
+
+        assertThat(logOfEveryNode()).isEqualTo(oldLog.subList(0, head));
+        KestrelClient client = client();
+        assertThat(client.append(early)).isEqualTo(new AppendResult.Committed(first.first(), first.last(), true));
+        assertThat(client.append(sale("early", "cy"))).isInstanceOf(AppendResult.Conflict.class);
+        assertThat(committed(client.append(sale("new", "cy"))).first().value()).isEqualTo(head + 1);
+        assertThat(client.history().orElseThrow()).isNotEqualTo(oldHistory);
+
+        KestrelClient pinned = closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+                .history(oldHistory)
+                .timeout(PATIENCE)
+                .build());
+        assertThatThrownBy(() -> pinned.count(Query.ALL))
+                .isInstanceOf(InvalidRequestException.class)
+                .hasMessageContaining("restore");
+        assertThat(kestrel("backup", backup()).endedWith(ExitCode.FAILED).err())
+                .contains("is a backup of history " + oldHistory);
+
+        // From here on it is a cluster like any other.
+        cluster.killAll();
+        cluster.node("n1").wipe();
+        cluster.startAll();
+        cluster.awaitReady();
+        assertThat(logOfEveryNode()).hasSize(head + 1);
+    }
+
+    @Test
+    void anOldMemberCannotJoinTheClusterThatWasRestoredInItsPlace() throws IOException {
+        start(3);
+        committed(client().append(sale("A1", "ada")));
+        backUp();
+        committed(client().append(sale("A2", "ada")));
+        cluster.killAll();
+        LocalNode n3 = cluster.node("n3");
+        cluster.allBut(n3).forEach(this::restoreInto);
+        assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("n3 holds its history");
+        n3.kill();
+        assertThat(n3.output())
+                .as("two restored logs are no majority against the old one")
+                .doesNotContain("differs");
+        Path oldDisk = Files.move(n3.dataDir(), dir.resolve("old-disk"));
+
+        restoreInto(n3);
+        startAndInit().succeeded();
+        cluster.awaitReady();
+        committed(client().append(sale("A2", "bo")));
+        n3.kill();
+        Folders.delete(n3.dataDir());
+        Files.move(oldDisk, n3.dataDir());
+        cluster.startAll();
+
+        assertThat(n3.awaitExit()).isEqualTo(ExitCode.FAILED);
+        assertThat(n3.output()).contains("holds history");
+        assertThat(logOfEveryNode().getLast().event().tags()).contains("fan:bo");
+    }
+
+    @Test
+    void aRestoredFolderNeitherJoinsARunningClusterNorFoundsOneWithOtherEvents() {
+        start(3);
+        committed(client().append(sale("A1", "ada")));
+        committed(client().append(sale("A2", "ada")));
+        backUp();
+
+        LocalNode n3 = cluster.node("n3");
+        n3.kill();
+        restoreInto(n3);
+        n3.start();
+        n3.await(
+                "its refusal to join",
+                status -> String.valueOf(status.waitingFor()).contains("never joins"));
+        committed(client().append(sale("A3", "ada")));
+        assertThat(n3.status().orElseThrow().history()).isNull();
+
+        cluster.killAll();
+        restoreInto(cluster.node("n1"));
+        restoreInto(cluster.node("n2"), "--through", "1");
+        assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("n2", "same backup");
+
+        cluster.killAll();
+        cluster.node("n2").wipe();
+        assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("n2", "same backup");
+
+        cluster.killAll();
+        restoreInto(cluster.node("n2"));
+        startAndInit().succeeded();
+        cluster.awaitReady();
+        assertThat(logOfEveryNode()).hasSize(2);
+    }
+
+    @Test
+    void whatIsDamagedOrHalfWrittenIsRefused() throws IOException {
+        start(1);
+        LocalNode node = cluster.node("n1");
+        for (String seat : List.of("A1", "A2")) {
+            committed(client().append(sale(seat, "ada")));
+            backUp();
+        }
+        assertThat(CommandRun.of("restore", backup(), "--data", node.dataDir().toString())
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("not empty");
+
+        Path second = Path.of(backup(), "00000000000000000002.batches");
+        byte[] bytes = Files.readAllBytes(second);
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(second, bytes);
+        Path target = dir.resolve("target");
+        kestrel("backup", backup()).endedWith(ExitCode.FAILED);
+        CommandRun.of("backup", backup(), "--check").endedWith(ExitCode.FAILED);
+        assertThat(CommandRun.of("restore", backup(), "--data", target.toString())
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("damaged", "--through 1");
+        assertThat(target).doesNotExist();
+
+        node.kill();
+        node.wipe();
+        Restoration.begin(node.dataDir()).close();
+        cluster.startAll();
+        assertThat(node.awaitExit()).isEqualTo(ExitCode.FAILED);
+        assertThat(node.output()).contains("did not finish");
+    }
+
+    private String backup() {
+        return dir.resolve("backup").toString();
+    }
+
+    private JsonNode backUp() {
+        return kestrel("backup", backup(), "--json", "--timeout", "120")
+                .succeeded()
+                .json();
+    }
+
+    private void restoreInto(LocalNode node, String... options) {
+        node.wipe();
+        CommandRun.of(Stream.concat(
+                                Stream.of(
+                                        "restore",
+                                        backup(),
+                                        "--data",
+                                        node.dataDir().toString()),
+                                Stream.of(options))
+                        .toArray(String[]::new))
+                .succeeded();
+    }
+
+    private CommandRun startAndInit() {
+        cluster.startAll();
+        cluster.nodes()
+                .forEach(node -> node.await(
+                        "its peers",
+                        status -> !String.valueOf(status.waitingFor()).contains("cannot reach")));
+        return kestrel("init");
+    }
+}

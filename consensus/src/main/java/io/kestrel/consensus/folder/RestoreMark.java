@@ -1,0 +1,78 @@
+package io.kestrel.consensus.folder;
+
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.CheckedFile;
+import io.kestrel.log.DamagedFileException;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * Says that a folder's log came from a backup, and belongs to no history yet. It is written empty before the first
+ * event, holds the log's end once the last is synced, and goes when a cluster is founded on that log.
+ */
+public final class RestoreMark {
+    /** The term of every restored entry. Those of the old cluster mean nothing in the new one, whose first leader has a higher one. */
+    public static final long TERM = 1;
+
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path path;
+    private final CheckedFile file;
+    private volatile boolean gone;
+
+    public RestoreMark(Path directory) {
+        path = directory.resolve("restored");
+        file = new CheckedFile(path, FORMAT_VERSION);
+    }
+
+    public void begin() {
+        file.write(new byte[0]);
+    }
+
+    public void finish(SegmentLog log) {
+        file.write(endOf(log));
+    }
+
+    /** Cheap once the mark has gone, since it never comes back to a running node. */
+    public boolean exists() {
+        if (!gone && !Files.exists(path)) gone = true;
+        return !gone;
+    }
+
+    private static byte[] endOf(SegmentLog log) {
+        return log.head()
+                .writeTo(ByteBuffer.allocate(ChainHead.BYTES + Long.BYTES))
+                .putLong(log.lastIndex())
+                .array();
+    }
+
+    public boolean matches(SegmentLog log) {
+        try {
+            return Arrays.equals(file.read().orElse(null), endOf(log));
+        } catch (DamagedFileException _) {
+            return false;
+        }
+    }
+
+    /** @throws StartupException if the restore did not finish, or the log has lost its end since */
+    public void requireWhole(SegmentLog log) {
+        if (matches(log)) return;
+        throw new StartupException(
+                "The restore into %s did not finish, or its files have been damaged since. Empty that folder, and run 'kestrel restore' again."
+                        .formatted(path.getParent()));
+    }
+
+    public void remove() {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + path, e);
+        }
+    }
+}

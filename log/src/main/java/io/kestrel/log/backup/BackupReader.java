@@ -1,0 +1,47 @@
+package io.kestrel.log.backup;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** Reads a backup from its first event, and checks every byte on the way. It changes nothing. */
+public final class BackupReader {
+    private BackupReader() {}
+
+    /** The manifest of a backup whose last run finished. */
+    public static Manifest requireFinished(Path folder) {
+        Manifest manifest = Manifest.readFrom(folder)
+                .orElseThrow(() -> new BackupException(folder + " is not a backup: it has no manifest."));
+        if (!manifest.running()) return manifest;
+        String earlier = manifest.finishedAt() < 0
+                ? "No run has finished yet"
+                : "The last that finished reached position " + manifest.finishedAt();
+        throw new BackupException(
+                ("The backup in %s is unfinished: a run was interrupted, or is still going. %s. Run 'kestrel backup' again to finish it, "
+                                + "or take what has been saved with 'kestrel restore --through %d'.")
+                        .formatted(folder, earlier, manifest.saved().position()));
+    }
+
+    /** Reads all that {@code manifest} promises. The last batch is vouched for only once this returns. */
+    public static void readAll(Path folder, Manifest manifest, Consumer<Batch> reader) {
+        if (!walk(folder, manifest.saved().position(), reader).equals(manifest.saved())) {
+            throw new BackupException("The files in %s are not the ones that its manifest describes. Use another copy."
+                    .formatted(folder));
+        }
+    }
+
+    /** Reads the batches that end at or before {@code position}, so no append is split. It needs no manifest. */
+    public static void readThrough(Path folder, long position, Consumer<Batch> reader) {
+        walk(folder, position, batch -> {
+            if (batch.lastPosition() <= position) reader.accept(batch);
+        });
+    }
+
+    private static ChainHead walk(Path folder, long through, Consumer<Batch> reader) {
+        ChainHead head = ChainHead.EMPTY;
+        while (head.position() < through)
+            head = BatchFile.read(BatchFile.after(folder, head.position()), head, through, reader);
+        return head;
+    }
+}
