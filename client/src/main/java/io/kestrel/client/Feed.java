@@ -100,6 +100,13 @@ final class Feed<T> {
         return leg != null && leg.node.equals(node);
     }
 
+    /** A subscription that began on a voter, before any read replica was known or well, carries on from one. */
+    void leaveVoter() {
+        if (leg == null || !leg.node.voter || source.isFinite()) return;
+        dropLeg();
+        connect();
+    }
+
     void tick() {
         if (finished) return;
         if (leg == null) {

@@ -223,6 +223,7 @@ final class Members {
             node.member = true;
             ping(node);
         }
+        if (chooseReplica() != null) List.copyOf(route.feeds).forEach(Feed::leaveVoter);
     }
 
     private void forget(Node node, String why) {

@@ -50,6 +50,10 @@ public record NodeConfig(
         return new NodeConfig(peer, options, tree, size, clock, onFatal);
     }
 
+    public NodeConfig withPeer(PeerOptions options) {
+        return new NodeConfig(options, consensus, tree, size, clock, onFatal);
+    }
+
     public NodeConfig withTree(TreeOptions options) {
         return new NodeConfig(peer, consensus, options, size, clock, onFatal);
     }

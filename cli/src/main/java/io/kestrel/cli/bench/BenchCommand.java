@@ -1,6 +1,8 @@
 package io.kestrel.cli.bench;
 
 import io.kestrel.cli.CommandFailure;
+import io.kestrel.lab.bench.fleet.FleetScenario;
+import io.kestrel.lab.bench.fleet.Host;
 import io.kestrel.lab.bench.floor.FloorScenario;
 import io.kestrel.lab.bench.onsale.FailoverScenario;
 import io.kestrel.lab.bench.onsale.Fault;
@@ -59,6 +61,27 @@ public final class BenchCommand {
             @Mixin BenchRunner runner,
             @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive) {
         return runner.run(new StormScenario(naive ? Manner.NAIVE : Manner.PLAIN));
+    }
+
+    @Command(description = "The on-sale on --nodes N processes: 5 voters, 40%% application servers, and read replicas.")
+    int fleet(@Mixin BenchRunner runner, @Mixin FleetOptions fleet) {
+        return runner.run(new FleetScenario(fleet::plan));
+    }
+
+    @Command(name = "fleet-host", description = "One more machine's share of a fleet.")
+    int fleetHost(
+            @Mixin BenchRunner runner,
+            @Mixin FleetOptions fleet,
+            @Option(
+                            names = "--host",
+                            required = true,
+                            paramLabel = "N",
+                            description = "This machine's place in --hosts, counting from 0.")
+                    int host) {
+        if (host < 1 || host >= fleet.hosts.size())
+            throw CommandFailure.invalid(
+                    "--host must be this machine's place in --hosts. Run 'bench fleet' on the first.");
+        return runner.assist("fleet", run -> Host.takePart(run, fleet.plan(run.options()), host));
     }
 
     @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")

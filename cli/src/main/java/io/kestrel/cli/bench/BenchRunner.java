@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -88,8 +89,7 @@ final class BenchRunner {
 
     int run(Scenario scenario) {
         BenchOptions options = options();
-        String time = DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").format(LocalDateTime.now(ZoneId.systemDefault()));
-        Path folder = reports.resolve(scenario.name() + "-" + time);
+        Path folder = folderFor(scenario.name());
         output.note("Running " + scenario.name() + " with seed " + seed);
         try (var run = new Run(scenario.name(), options, folder, output::note)) {
             scenario.run(run);
@@ -98,6 +98,19 @@ final class BenchRunner {
             output.result(report::toText, report::toJson);
             return report.auditPassed() ? ExitCode.OK : ExitCode.FAILED;
         }
+    }
+
+    /** For a part of a scenario that another machine reports on. */
+    int assist(String scenario, Consumer<Run> part) {
+        try (var run = new Run(scenario, options(), folderFor(scenario), output::note)) {
+            part.accept(run);
+            return ExitCode.OK;
+        }
+    }
+
+    private Path folderFor(String scenario) {
+        return reports.resolve(scenario + "-"
+                + DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").format(LocalDateTime.now(ZoneId.systemDefault())));
     }
 
     private BenchOptions options() {

@@ -6,6 +6,7 @@ import java.net.Socket;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,11 @@ final class Incoming {
 
     final Link link;
     private final Map<Integer, Service> services;
+    private final LongAdder sentBytes;
     private volatile @Nullable Hello peer;
 
-    Incoming(Socket socket, PeerOptions options, Map<Integer, Service> services) {
+    Incoming(Socket socket, PeerOptions options, Map<Integer, Service> services, LongAdder sentBytes) {
+        this.sentBytes = sentBytes;
         link = new Link(socket, options);
         this.services = services;
     }
@@ -73,6 +76,8 @@ final class Incoming {
     }
 
     private void send(Frame frame) {
+        sentBytes.add(frame.sizeBytes());
+
         // A peer that asks for more than it reads is cut off, which fails its calls at once.
         if (!link.outbox.offer(frame)) link.close();
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final Map<Route, Outgoing> outgoing = new ConcurrentHashMap<>();
     private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
+    private final LongAdder sentBytes = new LongAdder();
     private volatile @Nullable UUID history;
     private volatile Consumer<String> onControlLaneClosed = id -> {};
     private volatile boolean closed;
@@ -112,6 +114,11 @@ public final class PeerNetwork implements AutoCloseable {
         return options.cluster();
     }
 
+    /** All requests and replies so far. */
+    public long sentBytes() {
+        return sentBytes.sum();
+    }
+
     /** Replaces any earlier handler of this service. */
     public void serve(int service, Handler handler) {
         services.put(requireService(service), new Incoming.Service(handler, false));
@@ -147,6 +154,7 @@ public final class PeerNetwork implements AutoCloseable {
             return neverSent("cannot open a socket: " + e.getMessage());
         }
         if (closed) connection.close("this node is stopping");
+        sentBytes.add(Frame.HEADER_BYTES + request.length);
         return connection.call(requireService(service), request, timeout);
     }
 
@@ -212,7 +220,7 @@ public final class PeerNetwork implements AutoCloseable {
                     socket.close();
                     continue;
                 }
-                Incoming connection = new Incoming(socket, options, services);
+                Incoming connection = new Incoming(socket, options, services, sentBytes);
                 incoming.add(connection);
                 thread("from-" + socket.getPort()).start(() -> serve(connection));
             } catch (IOException e) {

@@ -92,7 +92,7 @@ public final class Run implements AutoCloseable {
     }
 
     /** The nodes run in their folder of logs, so it also holds whatever a profiler wrote. */
-    void keepLogs(Path cluster) {
+    public void keepLogs(Path cluster) {
         try {
             Folders.copy(
                     cluster.resolve("logs"), Files.createDirectories(reports).resolve(cluster.getFileName()));

@@ -91,7 +91,7 @@ public record NodeSpec(
     }
 
     /** Runs the node in the foreground, from any directory, with this process's Java and class path. */
-    List<String> command(String cluster, String voters) {
+    public List<String> command(String cluster, String voters) {
         List<String> command = new ArrayList<>(prefix);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmFlags);

@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 
 /** A node's part in the tree of read replicas, whether it is a voter at a root or a replica further down. */
 public final class Tree implements AutoCloseable {
+    private final PeerNetwork network;
     private final Member self;
     private final Supply supply;
     private final Feeder feeder;
@@ -27,6 +28,7 @@ public final class Tree implements AutoCloseable {
             Consensus consensus,
             FreshHeads freshHeads,
             BooleanSupplier agreed) {
+        this.network = network;
         self = network.self();
         supply = consensus instanceof ReadReplica replica
                 ? replica.place()
@@ -60,6 +62,7 @@ public final class Tree implements AutoCloseable {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("replicas", supply.fleet(feeder.branch()).replicas());
         details.put("depth", supply.depth());
+        details.put("peerBytesSent", network.sentBytes());
         if (supply instanceof Place place) {
             if (place.parent() instanceof Member parent) details.put("parent", parent.id());
             details.put("lagEvents", place.lagEvents());

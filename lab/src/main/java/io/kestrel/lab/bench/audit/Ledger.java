@@ -44,15 +44,16 @@ public final class Ledger {
             violations.add("an append of %s events was acknowledged at %s to %s".formatted(events.size(), first, last));
             return;
         }
-        for (int i = 0; i < events.size(); i++) {
-            long position = first + i;
-            AtomicIntegerArray page =
-                    pages.computeIfAbsent(position >>> PAGE_BITS, absent -> new AtomicIntegerArray(PAGE_MASK + 1));
-            if (!page.compareAndSet((int) (position & PAGE_MASK), NOTHING, Fingerprints.of(events.get(i)))) {
-                violations.add("position " + position + " was acknowledged to two appends");
-            }
+        for (int i = 0; i < events.size(); i++) enter(first + i, Fingerprints.of(events.get(i)));
+    }
+
+    void enter(long position, int fingerprint) {
+        AtomicIntegerArray page =
+                pages.computeIfAbsent(position >>> PAGE_BITS, absent -> new AtomicIntegerArray(PAGE_MASK + 1));
+        if (!page.compareAndSet((int) (position & PAGE_MASK), NOTHING, fingerprint)) {
+            violations.add("position " + position + " was acknowledged to two appends");
         }
-        highest.accumulate(last);
+        highest.accumulate(position);
     }
 
     /** An append that was sent and got no final answer. Its events must differ from all others. */
@@ -80,6 +81,10 @@ public final class Ledger {
     @Nullable
     Doubt doubtAbout(Event event) {
         return doubts.get(event);
+    }
+
+    List<List<Event>> appendsInDoubt() {
+        return doubts.values().stream().map(Doubt::append).distinct().toList();
     }
 
     long highestAcknowledged() {

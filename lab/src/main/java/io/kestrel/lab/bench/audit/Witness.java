@@ -17,6 +17,14 @@ public final class Witness {
         }
     }
 
+    /** A witness as it travels between processes. */
+    public record Summary(
+            @Nullable String tag,
+            long count,
+            long sum,
+            long through,
+            @Nullable String fault) {}
+
     private final @Nullable String tag;
     private final Digest seen = new Digest();
     private long through;
@@ -46,7 +54,18 @@ public final class Witness {
         return tag;
     }
 
-    synchronized boolean isDone(long head) {
+    synchronized Summary summary() {
+        return new Summary(tag, seen.count, seen.sum, through, fault);
+    }
+
+    synchronized void adopt(Summary other) {
+        seen.count = other.count;
+        seen.sum = other.sum;
+        through = other.through;
+        fault = other.fault;
+    }
+
+    public synchronized boolean isDone(long head) {
         return through >= head || fault != null;
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.lab.bench.load;
 
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Many clients, each with connections of its own. They share only their threads. */
 public final class ApplicationServers implements AutoCloseable {
@@ -25,10 +27,13 @@ public final class ApplicationServers implements AutoCloseable {
 
     /** Returns once each has had an answer from the cluster. */
     public ApplicationServers(TestBed bed, int count, Rules rules, Meter meter) {
-        for (int i = 0; i < count; i++) {
-            KestrelClient client = bed.newClient(DEADLINE);
+        this(Stream.generate(() -> bed.newClient(DEADLINE)).limit(count).toList(), rules, meter, bed.ledger());
+    }
+
+    ApplicationServers(List<KestrelClient> own, Rules rules, Meter meter, Ledger ledger) {
+        for (KestrelClient client : own) {
             clients.add(client);
-            tills.add(new Till(new BoxOffice(client.async(), rules), meter, bed.ledger()));
+            tills.add(new Till(new BoxOffice(client.async(), rules), meter, ledger));
         }
         Read nothing = Read.of(Selection.count(Query.tagged("bench:connected")));
         clients.stream().map(client -> client.async().read(nothing)).toList().forEach(CompletableFuture::join);

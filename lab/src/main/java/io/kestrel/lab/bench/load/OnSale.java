@@ -65,7 +65,7 @@ public final class OnSale implements AutoCloseable {
 
     /** Returns with the load running. */
     public static OnSale start(TestBed bed, OnSalePlan plan) {
-        return start(bed, plan, new Rules(Rules.STANDARD.ticketsPerFan(), plan.promoUses(), false));
+        return start(bed, plan, plan.rules());
     }
 
     public static OnSale start(TestBed bed, OnSalePlan plan, Rules rules) {

@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.tickets.Rules;
 import java.time.Duration;
 
 /**
@@ -47,6 +48,10 @@ public record OnSalePlan(
                 scaled(400, scale, 2),
                 FULL_DATA_BYTES,
                 Duration.ofSeconds(20));
+    }
+
+    public Rules rules() {
+        return new Rules(Rules.STANDARD.ticketsPerFan(), promoUses, false);
     }
 
     public OnSalePlan withRate(double perSecond) {

@@ -20,9 +20,13 @@ public final class Payloads {
     private final AtomicLong serial;
 
     public Payloads(long seed, int meanBytes) {
+        this(seed, meanBytes, POOL_BYTES);
+    }
+
+    Payloads(long seed, int meanBytes, int poolBytes) {
         var random = new SplittableRandom(seed);
-        var text = new StringBuilder(POOL_BYTES + 64);
-        while (text.length() < POOL_BYTES) {
+        var text = new StringBuilder(poolBytes + 64);
+        while (text.length() < poolBytes) {
             text.append('"').append(FIELDS.get(random.nextInt(FIELDS.size()))).append("\":\"");
             text.append(Long.toHexString(random.nextLong() >>> random.nextInt(56)))
                     .append("\",");

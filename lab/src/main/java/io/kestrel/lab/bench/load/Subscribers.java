@@ -7,6 +7,7 @@ import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.audit.Witness;
 import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.tickets.TicketEvents;
@@ -49,18 +50,22 @@ final class Subscribers implements AutoCloseable {
     }
 
     private void subscribe(KestrelClient client, @Nullable String tag) {
-        Witness witness = ledger.witness(tag);
-        Subscription subscription = client.subscribe(tag == null ? Query.ALL : Query.tagged(tag), ledger.start());
-        subscriptions.add(subscription);
+        subscriptions.add(follow(client, ledger.witness(tag), tag, ledger.start(), meter));
+    }
+
+    static Subscription follow(
+            KestrelClient client, Witness witness, @Nullable String tag, Position after, Meter meter) {
+        Subscription subscription = client.subscribe(tag == null ? Query.ALL : Query.tagged(tag), after);
         subscription
                 .forEach(delivery -> {
-                    timeLag(delivery.events());
+                    timeLag(delivery.events(), meter);
                     witness.saw(delivery);
                 })
                 .whenComplete((ended, failure) -> witness.failed("ended early: " + failure));
+        return subscription;
     }
 
-    private void timeLag(List<StoredEvent> events) {
+    private static void timeLag(List<StoredEvent> events, Meter meter) {
         Instant now = Instant.now();
         int from = 0;
         for (int i = 1; i <= events.size(); i++) {

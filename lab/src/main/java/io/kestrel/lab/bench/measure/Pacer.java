@@ -33,9 +33,23 @@ public final class Pacer implements AutoCloseable {
     private final SplittableRandom random;
     private volatile @Nullable Long endNanos;
 
+    private final Thread thread;
+    private final boolean sparse;
+
     public Pacer(String name, SplittableRandom random) {
+        this(name, random, false);
+    }
+
+    private Pacer(String name, SplittableRandom random, boolean sparse) {
         this.random = random;
-        Thread.ofPlatform().name(name).daemon().start(this::run);
+        this.sparse = sparse;
+        thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+        thread.start();
+    }
+
+    /** For a few tasks a second. It sleeps until the next is due, so that hundreds of them can share a machine. */
+    public static Pacer sparse(String name, SplittableRandom random) {
+        return new Pacer(name, random, true);
     }
 
     /** Only for tasks, which all run on the pacer's thread. */
@@ -46,6 +60,7 @@ public final class Pacer implements AutoCloseable {
     /** Runs {@code task} once, at a time of {@link System#nanoTime}. Any thread may call this. */
     public void at(long dueNanos, LongConsumer task) {
         inbox.add(new Timed(dueNanos, task));
+        if (sparse) LockSupport.unpark(thread);
     }
 
     /** Runs {@code task} from now on as independent arrivals (a Poisson process) at a positive rate that may vary. */
@@ -64,6 +79,7 @@ public final class Pacer implements AutoCloseable {
     @Override
     public void close() {
         if (endNanos == null) endNanos = System.nanoTime();
+        LockSupport.unpark(thread);
         finished.join();
     }
 
@@ -94,7 +110,10 @@ public final class Pacer implements AutoCloseable {
                 Long end = endNanos;
                 runDue(end == null ? now : end);
                 if (end != null) break;
-                sleepUntil(now + TICK_NANOS);
+                if (!sparse) sleepUntil(now + TICK_NANOS);
+                else if (inbox.isEmpty() && endNanos == null)
+                    LockSupport.parkNanos(
+                            agenda.isEmpty() ? Long.MAX_VALUE : agenda.element().dueNanos - System.nanoTime());
             }
             finished.complete(null);
         } catch (RuntimeException | Error e) {

@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench.measure;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.AtomicHistogram;
@@ -22,6 +25,21 @@ public final class Waits {
 
     public void neverAnswered(long calls) {
         unanswered.add(calls);
+    }
+
+    /** For another process to {@link #add}. */
+    public String encode() {
+        AtomicHistogram copy = micros.copy();
+        ByteBuffer out = ByteBuffer.allocate(Long.BYTES + copy.getNeededByteBufferCapacity())
+                .putLong(unanswered.sum());
+        copy.encodeIntoByteBuffer(out);
+        return Base64.getEncoder().encodeToString(Arrays.copyOf(out.array(), out.position()));
+    }
+
+    public void add(String encoded) {
+        ByteBuffer in = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
+        unanswered.add(in.getLong());
+        micros.add(AtomicHistogram.decodeFromByteBuffer(in, LONGEST_MICROS));
     }
 
     public long unanswered() {

@@ -27,6 +27,7 @@ public final class HtmlReport {
         var html = new HtmlReport();
         html.heading(report);
         html.targets(report.targets());
+        report.curves().forEach(html::plot);
         if (report.auditPassed()) new LinkedHashMap<>(timelines).reversed().forEach(html::plots);
         html.figures(report.figures());
         return html.page.append("</html>\n").toString();
@@ -70,7 +71,12 @@ public final class HtmlReport {
         timeline.charts()
                 .forEach((chart, lines) -> page.append(
                                 "<h2>%s: %s</h2>\n".formatted(escape(chart.title()), escape(title)))
-                        .append(new Plot(lines, chart.logarithmic()).render(timeline.marks())));
+                        .append(new Plot(lines, chart.logarithmic(), " s").render(timeline.marks())));
+    }
+
+    private void plot(Report.Curves curves) {
+        page.append("<h2>%s</h2>\n".formatted(escape(curves.title())))
+                .append(new Plot(curves.lines(), false, "").render(List.of()));
     }
 
     private void figures(Map<String, Object> figures) {

@@ -23,11 +23,13 @@ final class Plot {
 
     private final Map<String, List<Point>> lines;
     private final boolean logarithmic;
+    private final String unit;
     private final double endSeconds;
     private final List<Double> levels = new ArrayList<>();
     private final StringBuilder svg = new StringBuilder();
 
-    Plot(Map<String, List<Point>> lines, boolean logarithmic) {
+    Plot(Map<String, List<Point>> lines, boolean logarithmic, String unit) {
+        this.unit = unit;
         this.lines = lines;
         this.logarithmic = logarithmic;
         List<Point> points = lines.values().stream().flatMap(List::stream).toList();
@@ -64,7 +66,7 @@ final class Plot {
         }
         int step = (int) Math.max(1, roundStep(endSeconds / 10));
         for (int second = 0; second <= endSeconds; second += step) {
-            draw("<text x='%.1f' y='%d' text-anchor='middle'>%d s</text>", x(second), HEIGHT - 5, second);
+            draw("<text x='%.1f' y='%d' text-anchor='middle'>%d%s</text>", x(second), HEIGHT - 5, second, unit);
         }
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.lab.bench.measure.Timeline;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -17,10 +18,14 @@ public final class Report {
 
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
 
+    /** A plot of figures against something other than time. */
+    public record Curves(String title, Map<String, List<Timeline.Point>> lines) {}
+
     private final String scenario;
     private final long seed;
     private final Map<String, Object> figures = new LinkedHashMap<>();
     private final List<Target> targets = new ArrayList<>();
+    private final List<Curves> curves = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
     private boolean audited;
@@ -39,6 +44,15 @@ public final class Report {
     public Report target(Target target) {
         targets.add(target);
         return this;
+    }
+
+    public Report curves(Curves plot) {
+        curves.add(plot);
+        return this;
+    }
+
+    List<Curves> curves() {
+        return auditPassed() ? List.copyOf(curves) : List.of();
     }
 
     public Report note(String note) {

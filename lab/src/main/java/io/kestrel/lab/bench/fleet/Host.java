@@ -1,0 +1,248 @@
+package io.kestrel.lab.bench.fleet;
+
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.audit.LogDigest;
+import io.kestrel.lab.bench.audit.NodeCopy;
+import io.kestrel.lab.bench.fleet.FleetPlan.Stage;
+import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.measure.ProcessUse;
+import io.kestrel.lab.bench.measure.Waits;
+import io.kestrel.lab.cluster.ClusterException;
+import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.TreeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** One machine's processes, and its part in each stage. */
+public final class Host implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int AUDITS_AT_ONCE = 6;
+
+    private final Run run;
+    private final FleetPlan plan;
+    private final int number;
+    private final Path folder;
+    private final Layout layout;
+    private final Meeting meeting;
+    private final ClientRuntime runtime = ClientRuntime.start(4);
+    private final KestrelClient observer;
+    private final Map<Integer, FleetNode> nodes = new TreeMap<>();
+    private final List<ServerProcess> servers = new ArrayList<>();
+
+    Host(Run run, FleetPlan plan, int number) {
+        this.run = run;
+        this.plan = plan;
+        this.number = number;
+        folder = run.newFolder("host" + number);
+        layout = new Layout(plan, run.options(), folder);
+        meeting = new Meeting(plan, number);
+        observer = KestrelClient.builder(layout.voterAddresses())
+                .runtime(runtime)
+                .timeout(PATIENCE)
+                .build();
+        for (int node = 0; node < FleetPlan.VOTERS + plan.replicas(); node++) {
+            if (plan.hostOfNode(node) == number) nodes.put(node, layout.node(node));
+        }
+    }
+
+    /** The whole part of any machine but the first. */
+    public static void takePart(Run run, FleetPlan plan, int number) {
+        try (var host = new Host(run, plan, number)) {
+            host.start();
+            for (Stage stage : plan.stages()) host.play(stage, () -> {}, () -> {});
+            host.meeting.waitForAll();
+        }
+    }
+
+    void start() {
+        resize(0);
+        voters().forEach(FleetNode::status);
+        meeting.waitForAll();
+        if (number == 0) found();
+        voters().forEach(voter -> voter.await("ready", NodeStatus::ready));
+        for (int server = 0; server < plan.servers(); server++) {
+            if (plan.hostOfServer(server) == number)
+                servers.add(new ServerProcess(plan, server, layout.voterAddresses(), layout.log("server" + server)));
+        }
+        meeting.waitForAll();
+    }
+
+    /** Returns every machine's findings on the first, and none elsewhere. */
+    List<HostFindings> play(Stage stage, Runnable beforeMeasuring, Runnable afterMeasuring) {
+        run.say("Stage: " + stage.title());
+        resize(stage.replicas());
+        replicas().forEach(replica -> replica.await("ready", NodeStatus::ready));
+        var lag = new Waits();
+        Havoc.Outcome outcome = Havoc.Outcome.NONE;
+        List<HostFindings.Use> uses;
+        long start = freshHead();
+        try (var probe = new LagProbe(runtime, layout.voterAddresses().get(number % FleetPlan.VOTERS), replicas())) {
+            probe.warmUp();
+            meeting.waitForAll();
+            // News of who has come and gone needs a moment to reach the voters, where clients ask.
+            Pacer.sleep(Duration.ofSeconds(3));
+            servers.forEach(server -> server.cue(start));
+            servers.forEach(ServerProcess::awaitStep);
+            Havoc havoc = stage.faults() ? chooseVictims() : null;
+            meeting.waitForAll();
+            servers.forEach(server -> server.cue(start));
+            Pacer.sleep(plan.warmUp());
+            beforeMeasuring.run();
+            var use = new ProcessUse(this::pids);
+            Map<String, Double> before = use.cpuSeconds();
+            long beginNanos = System.nanoTime();
+            if (havoc != null) outcome = havoc.wreak(this::freshHead);
+            else lag = probe.measure(plan.length());
+            afterMeasuring.run();
+            uses = uses(use, use.coresSince(before, (System.nanoTime() - beginNanos) / 1e9));
+        }
+        servers.forEach(ServerProcess::awaitStep);
+        meeting.waitForAll();
+        long head = freshHead();
+        servers.forEach(server -> server.cue(head));
+        List<ServerProcess.Findings> sold =
+                servers.stream().map(ServerProcess::awaitFindings).toList();
+        return meeting.gather(
+                new HostFindings(sold, audit(start, head), uses, lag.encode(), outcome), HostFindings.class);
+    }
+
+    long freshHead() {
+        return observer.read(NodeCopy.HEAD).head().value();
+    }
+
+    List<NodeCopy> voterCopies() {
+        return layout.voterAddresses().stream()
+                .map(address -> new NodeCopy(runtime, address))
+                .toList();
+    }
+
+    Optional<NodeStatus> leader() {
+        return layout.voterDoors().stream()
+                .flatMap(door -> door.status().stream())
+                .filter(status -> status.role() == NodeStatus.Role.LEADER)
+                .max(Comparator.comparingLong(NodeStatus::term));
+    }
+
+    void dismiss() {
+        meeting.waitForAll();
+    }
+
+    private void found() {
+        boolean founded = Pacer.await(
+                () -> {
+                    try {
+                        return voters().getFirst().status().history() != null
+                                || voters().getFirst()
+                                                .http
+                                                .post("/v1/admin/init", "{}")
+                                                .code()
+                                        == 200;
+                    } catch (IOException notYet) {
+                        return false;
+                    }
+                },
+                PATIENCE);
+        if (!founded)
+            throw new ClusterException(
+                    "Cannot found the cluster: " + voters().getFirst().status().waitingFor());
+    }
+
+    private void resize(int replicas) {
+        nodes.forEach((index, node) -> {
+            if (index < FleetPlan.VOTERS + replicas) node.start();
+            else node.kill();
+        });
+    }
+
+    private Havoc chooseVictims() {
+        String follower = leader().map(NodeStatus::node).orElse("").equals("n2") ? "n3" : "n2";
+        int victims = Math.min(
+                replicas().size(), Math.ceilDiv(replicas().size() * Math.max(2, plan.nodes() / 10), plan.replicas()));
+        return new Havoc(
+                replicas(),
+                victims,
+                voters().stream().filter(voter -> voter.id.equals(follower)).toList(),
+                new SplittableRandom(plan.seed() + number));
+    }
+
+    private List<HostFindings.Node> audit(long start, long head) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(AUDITS_AT_ONCE)) {
+            return nodes.values().stream()
+                    .filter(FleetNode::isUp)
+                    .map(node -> CompletableFuture.supplyAsync(() -> audit(node, start, head), threads))
+                    .toList()
+                    .stream()
+                    .map(CompletableFuture::join)
+                    .toList();
+        }
+    }
+
+    private HostFindings.Node audit(FleetNode node, long start, long head) {
+        NodeStatus status =
+                node.await("holding all of the log", now -> FleetNode.number(now, "healing", "agreedPosition") >= head);
+        TreeStatus place = TreeStatus.of(status);
+        return new HostFindings.Node(
+                node.id,
+                place.depth(),
+                place.children().size(),
+                String.valueOf(FleetNode.detail(status, "healing", "agreedHash")),
+                LogDigest.of(new NodeCopy(runtime, node.grpc), start));
+    }
+
+    private Map<String, Long> pids() {
+        Map<String, Long> pids = new HashMap<>();
+        voters().forEach(node -> pids.put("voter " + node.id, node.pid()));
+        replicas().forEach(node -> pids.put("replica " + node.id, node.pid()));
+        servers.forEach(server -> pids.put("server " + server.pid(), server.pid()));
+        return pids;
+    }
+
+    private List<HostFindings.Use> uses(ProcessUse use, Map<String, Double> cores) {
+        Map<String, Long> pids = pids();
+        return pids.keySet().stream()
+                .map(name -> new HostFindings.Use(
+                        name.substring(0, name.indexOf(' ')),
+                        cores.getOrDefault(name, 0.0),
+                        new ProcessUse(() -> pids).peakResidentMiB(name)))
+                .toList();
+    }
+
+    private List<FleetNode> voters() {
+        return nodes.values().stream()
+                .filter(node -> node.isUp() && !NodeSpec.isReplica(node.id))
+                .toList();
+    }
+
+    private List<FleetNode> replicas() {
+        return nodes.values().stream()
+                .filter(node -> node.isUp() && NodeSpec.isReplica(node.id))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        meeting.close();
+        servers.forEach(ServerProcess::close);
+        nodes.values().forEach(FleetNode::kill);
+        observer.close();
+        runtime.close();
+        layout.releasePorts();
+        if (Files.isDirectory(folder.resolve("logs"))) run.keepLogs(folder);
+    }
+}
