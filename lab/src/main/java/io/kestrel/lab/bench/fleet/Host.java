@@ -110,7 +110,7 @@ public final class Host implements AutoCloseable {
             if (havoc != null) outcome = havoc.wreak(this::freshHead);
             else lag = probe.measure(plan.length());
             afterMeasuring.run();
-            uses = uses(use, use.coresSince(before, (System.nanoTime() - beginNanos) / 1e9));
+            uses = uses(use.coresSince(before, (System.nanoTime() - beginNanos) / 1e9));
         }
         servers.forEach(ServerProcess::awaitStep);
         meeting.waitForAll();
@@ -213,7 +213,7 @@ public final class Host implements AutoCloseable {
         return pids;
     }
 
-    private List<HostFindings.Use> uses(ProcessUse use, Map<String, Double> cores) {
+    private List<HostFindings.Use> uses(Map<String, Double> cores) {
         Map<String, Long> pids = pids();
         return pids.keySet().stream()
                 .map(name -> new HostFindings.Use(
