@@ -32,6 +32,11 @@ final class FleetOptions {
                     "With several machines, the first of the ports to use: three a node. Default: ${DEFAULT-VALUE}.")
     int basePort = 10_000;
 
+    @Option(
+            names = "--large-voters",
+            description = "Size the voters for speed. Otherwise they are as small as the rest.")
+    boolean largeVoters;
+
     FleetPlan plan(BenchOptions options) {
         if (options.nodes() < FleetPlan.LEAST_NODES)
             throw CommandFailure.invalid(
@@ -45,6 +50,7 @@ final class FleetOptions {
                 List.copyOf(hosts),
                 voterHosts,
                 basePort,
+                largeVoters,
                 options.rate().orElse(FleetPlan.USUAL_RATE * options.scale()),
                 options.warmUp().map(time -> (int) time.toSeconds()).orElse(WARM_UP_SECONDS),
                 options.length().map(time -> (int) time.toSeconds()).orElse(SECONDS),

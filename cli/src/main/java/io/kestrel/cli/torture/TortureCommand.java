@@ -52,6 +52,12 @@ public final class TortureCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "3|5", description = "The number of voters. Default: 3.")
     int nodes = 3;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Read replicas, which are loaded, struck and checked like the voters. Default: 0.")
+    int replicas;
+
     @Option(names = "--rate", paramLabel = "N", description = "Appends to start each second. Default: 1000.")
     int rate = 1_000;
 
@@ -98,6 +104,7 @@ public final class TortureCommand implements Callable<Integer> {
 
     private Verdict run() throws IOException {
         if (nodes != 3 && nodes != 5) throw CommandFailure.invalid("--nodes must be 3 or 5.");
+        if (replicas < 0 || replicas > 50) throw CommandFailure.invalid("--replicas must be from 0 to 50.");
         if (minutes < 0.01 || rate < 20)
             throw CommandFailure.invalid("--minutes must be at least 0.01, and --rate at least 20.");
         if (faults.equals(Set.of(Fault.WIPED_MAJORITY)))
@@ -107,6 +114,7 @@ public final class TortureCommand implements Callable<Integer> {
                 Duration.ofMillis((long) (minutes * 60_000)),
                 seed,
                 nodes,
+                replicas,
                 rate,
                 faults,
                 TorturedNode.class.getName(),

@@ -71,6 +71,15 @@ class BenchCommandTest {
                 .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
     }
 
+    @Test
+    void aFleetHealsToOneHashAfterItsFaults() throws IOException {
+        JsonNode result = bench("fleet --nodes 12 --scale 0.05 --warm-up 1 --seconds 2");
+
+        assertThat(List.of("slowdown", "replicaLagP99Ms", "killed", "cutOff"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+        assertThat(result.has("leaderEgressRatio")).isTrue();
+    }
+
     private JsonNode bench(String words) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(("bench " + words + " --json").split(" ")));
         arguments.addAll(List.of(

@@ -33,6 +33,7 @@ class PlantedBugTest {
                 Duration.ofSeconds(3),
                 seed,
                 3,
+                0,
                 300,
                 Set.of(bug.broughtOutBy),
                 TorturedNode.class.getName(),

@@ -46,7 +46,8 @@ record RaftSettings(LogAdapter log, VoteAdapter votes, Checkpoint checkpoint, Ru
         RaftOptions raft = options.getRaftOptions();
         raft.setMaxElectionDelayMs(timeoutMillis);
         raft.setElectionHeartbeatFactor(Math.max(10, timeoutMillis / HEARTBEAT_MILLIS));
-        raft.setMaxBodySize(1 << 20);
+        // A follower that catches up keeps all its messages in flight on the leader's heap, twice over.
+        raft.setMaxBodySize(Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 64 << 10, 1 << 20));
         raft.setMaxAppendBufferSize(4 << 20);
         raft.setMaxReplicatorInflightMsgs(16);
         raft.setDisruptorBufferSize(8192);

@@ -28,19 +28,19 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
     }
 
     boolean everyNodeHeals(String after) {
-        var pending = new ArrayList<>(rig.machines());
+        var pending = new ArrayList<>(rig.votersAndReplicas());
         Patience.within(TIME_TO_HEAL, () -> {
             // A crash is recorded as a violation here, and the run goes on to look for more.
-            rig.machines().forEach(Machine::start);
+            rig.votersAndReplicas().forEach(Machine::start);
             pending.removeIf(machine -> machine.node().isReady() && workload.commitsThrough(machine.id()));
             if (pending.isEmpty())
-                rig.machines().stream()
+                rig.votersAndReplicas().stream()
                         .filter(machine -> !machine.node().isReady())
                         .forEach(pending::add);
             return pending.isEmpty() || pending.stream().anyMatch(Machine::keepsCrashing);
         });
         boolean healed = pending.isEmpty();
-        if (healed) rig.machines().forEach(Machine::noteReady);
+        if (healed) rig.votersAndReplicas().forEach(Machine::noteReady);
         observe(Promise.HEALS_BY_ITSELF, healed, pending + " did not recover from " + after);
         return healed;
     }

@@ -126,10 +126,20 @@ final class Nemesis {
             boolean anyRunning = rig.machines().stream().anyMatch(Machine::isRunning);
             if (anyRunning && next != first && !clash(first, next)) episode.add(next, strike(next));
         }
+        if (!rig.replicas().isEmpty()) strikeReplicas(episode);
         episode.hold(Duration.ofMillis(dice.between(500, 4_000)));
-        if (healed && episode.victims().size() <= rig.minority())
-            expect.majorityCarriesOn(rig.allBut(episode.victims()), episode.toString());
+        List<Machine> unharmed = rig.allBut(episode.victims());
+        if (healed && rig.machines().size() - unharmed.size() <= rig.minority())
+            expect.majorityCarriesOn(unharmed, episode.toString());
         episode.healAll(dice);
+    }
+
+    /** On top of whatever the voters suffer, never in its place. */
+    private void strikeReplicas(Episode episode) {
+        List<Fault> possible = among(Fault.Reach.LEADER, Fault.Reach.ALL, Fault.Reach.SCRIPTED, Fault.Reach.FINALE);
+        if (possible.isEmpty() || dice.percent(20)) return;
+        Fault fault = dice.oneOf(possible);
+        episode.add(fault, strike(fault, choice.someReplicas()));
     }
 
     /** A node's damage on top of every node's could leave no good copy of something. */
@@ -199,7 +209,10 @@ final class Nemesis {
     }
 
     private Strike strike(Fault fault) {
-        List<Machine> victims = choice.of(fault);
+        return strike(fault, choice.of(fault));
+    }
+
+    private Strike strike(Fault fault, List<Machine> victims) {
         return switch (fault) {
             case KILL -> machines.kill(victims);
             case POLITE_STOP -> machines.stopPolitely(victims);

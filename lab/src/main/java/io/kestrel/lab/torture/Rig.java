@@ -3,6 +3,7 @@ package io.kestrel.lab.torture;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.cluster.ClusterOptions;
 import io.kestrel.lab.cluster.FreePorts;
+import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.LocalCluster;
 import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.lab.net.FaultyNetwork;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The cluster under torture: its machines and the network between them. */
 final class Rig implements AutoCloseable {
@@ -24,6 +26,7 @@ final class Rig implements AutoCloseable {
     private final List<Integer> proxyPorts = new ArrayList<>();
     private final List<Machine> machines = new CopyOnWriteArrayList<>();
     private final StarvationMeter starvation;
+    private final List<Machine> replicas;
     private final HistoryWriter history;
     private final LocalCluster cluster;
     private final int voters;
@@ -33,20 +36,34 @@ final class Rig implements AutoCloseable {
         voters = options.nodes();
         ClusterOptions shape = ClusterOptions.in(options.folder().resolve("cluster"))
                 .nodes(voters)
+                .replicas(options.replicas())
+                .customise(spec -> inNarrowTree(spec, options))
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
                         .withMainClass(options.nodeMain())
                         .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)));
         cluster = LocalCluster.start(options.isLight() ? shape.light() : shape);
-        cluster.nodes().forEach(node -> machines.add(new Machine(node, history)));
-        starvation = new StarvationMeter(history, this::machines);
+        cluster.voters().forEach(node -> machines.add(new Machine(node, history)));
+        replicas = cluster.replicas().stream()
+                .map(node -> new Machine(node, history))
+                .toList();
+        starvation = new StarvationMeter(history, this::votersAndReplicas);
     }
 
     FaultyNetwork network() {
         return network;
     }
 
+    /** The voters. */
     List<Machine> machines() {
         return List.copyOf(machines);
+    }
+
+    List<Machine> replicas() {
+        return replicas;
+    }
+
+    List<Machine> votersAndReplicas() {
+        return Stream.concat(machines.stream(), replicas.stream()).toList();
     }
 
     List<Machine> allBut(Collection<Machine> some) {
@@ -68,6 +85,9 @@ final class Rig implements AutoCloseable {
     Machine addMachine() {
         var machine = new Machine(cluster.addNode(), history);
         machines.add(machine);
+        // All the founders may be replaced in time, and a wiped read replica must know some member.
+        String address = machine.node().spec().advertisedPeer();
+        replicas.forEach(replica -> replica.node().reconfigure(spec -> spec.plusArguments("--replica-of", address)));
         return machine;
     }
 
@@ -101,7 +121,7 @@ final class Rig implements AutoCloseable {
     @Override
     public void close() throws IOException {
         starvation.close();
-        machines.forEach(Machine::retire);
+        votersAndReplicas().forEach(Machine::retire);
         cluster.close();
         network.close();
         proxyPorts.forEach(FreePorts::release);
@@ -112,6 +132,14 @@ final class Rig implements AutoCloseable {
         boolean linked = machine.equals(leader)
                 || !(network.isCut(leader.place(), machine.place()) || network.isCut(machine.place(), leader.place()));
         return machine.isRunning() && !stalled && linked;
+    }
+
+    /** So that even a few read replicas have inner nodes among them. They get a voter's memory, to bear the same load. */
+    private static NodeSpec inNarrowTree(NodeSpec spec, TortureOptions options) {
+        NodeSpec narrow = spec.plusArguments("--fan-out", "2");
+        if (!spec.isReplica()) return narrow;
+        return narrow.withJvmFlags(
+                options.isLight() ? JvmFlags.light() : JvmFlags.forSpeed(options.nodes() + options.replicas()));
     }
 
     private NodeSpec behindProxy(NodeSpec spec) {

@@ -43,8 +43,8 @@ public final class Torture {
         for (int i = 0; i < rounds && total.passed(); i++) {
             TortureOptions round =
                     options.forRound(options.seed() + i, options.length().dividedBy(rounds));
-            progress.accept("Round %d of %d: seed %d, %d voters, in %s"
-                    .formatted(i + 1, rounds, round.seed(), round.nodes(), round.folder()));
+            progress.accept("Round %d of %d: seed %d, %d voters, %d read replicas, in %s"
+                    .formatted(i + 1, rounds, round.seed(), round.nodes(), round.replicas(), round.folder()));
             Folders.delete(round.folder());
             playRound(round, progress);
             total.add(judge(round, progress));
@@ -85,7 +85,10 @@ public final class Torture {
                         new PrintWriter(Files.newBufferedWriter(round.folder().resolve("timeline.txt")), true);
                 var rig = new Rig(round, history);
                 var workload = new Workload(
-                        rig.machines().stream().map(Rig::targetOf).toList(), round.rate(), history, dice.split())) {
+                        rig.votersAndReplicas().stream().map(Rig::targetOf).toList(),
+                        round.rate(),
+                        history,
+                        dice.split())) {
             Consumer<String> narrator = text -> {
                 progress.accept("%7.1f s  %s".formatted(history.now() / 1e6, text));
                 timeline.printf("%s %7.1f s  %s%n", Instant.now(), history.now() / 1e6, text);

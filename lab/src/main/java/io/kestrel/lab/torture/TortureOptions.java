@@ -7,6 +7,7 @@ import java.util.Set;
 
 /**
  * @param folder where nodes run and where evidence stays
+ * @param replicas read replicas, besides the {@code nodes} voters
  * @param rate appending errands a second; there are half as many reading ones besides
  * @param nodeMain a main class that starts a node on {@link io.kestrel.lab.torture.machine.Hardware}
  * @param nodeJvmFlags added to each node's own
@@ -17,6 +18,7 @@ public record TortureOptions(
         Duration length,
         long seed,
         int nodes,
+        int replicas,
         int rate,
         Set<Fault> faults,
         String nodeMain,
@@ -35,6 +37,7 @@ public record TortureOptions(
                 roundLength,
                 roundSeed,
                 nodes,
+                replicas,
                 rate,
                 faults,
                 nodeMain,

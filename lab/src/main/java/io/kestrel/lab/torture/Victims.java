@@ -47,6 +47,18 @@ final class Victims {
         return order.subList(0, count);
     }
 
+    /** Any number, since no promise depends on how many of them are well. */
+    List<Machine> someReplicas() {
+        return dice.shuffled(rig.replicas())
+                .subList(
+                        0,
+                        dice.between(
+                                1,
+                                dice.percent(70)
+                                        ? Math.ceilDiv(rig.replicas().size(), 2)
+                                        : rig.replicas().size()));
+    }
+
     List<Machine> leaderFirst() {
         List<Machine> order = dice.shuffled(rig.machines());
         rig.leader().ifPresent(leader -> Collections.swap(order, 0, order.indexOf(leader)));

@@ -43,7 +43,11 @@ final class FleetNode {
     }
 
     void start() {
-        if (child == null) child = new Child(new ProcessBuilder(command), log, false);
+        if (child != null) return;
+        var builder = new ProcessBuilder(command);
+        // Otherwise glibc keeps a pool of freed memory for nearly every thread.
+        builder.environment().put("MALLOC_ARENA_MAX", "2");
+        child = new Child(builder, log, false);
     }
 
     void kill() {

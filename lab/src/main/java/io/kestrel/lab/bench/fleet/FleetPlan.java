@@ -12,6 +12,7 @@ import java.util.List;
  * @param hosts the machines' names; the first reports
  * @param voterHosts how many of the first machines carry voters and, if there are others, nothing else
  * @param basePort the machines meet at this port on the first, and nodes take three each after it
+ * @param largeVoters whether the voters are sized for speed, and not small like all the rest
  * @param nodeMain a main class that runs {@code kestrel node} behind {@link SeverableSockets}
  */
 public record FleetPlan(
@@ -19,6 +20,7 @@ public record FleetPlan(
         List<String> hosts,
         int voterHosts,
         int basePort,
+        boolean largeVoters,
         double rate,
         int warmUpSeconds,
         int seconds,

@@ -41,6 +41,9 @@ final class Layout {
 
     FleetNode node(int node) {
         String id = id(node);
+        List<String> jvmFlags = node < FleetPlan.VOTERS && plan.largeVoters()
+                ? JvmFlags.forSpeed(Math.ceilDiv(FleetPlan.VOTERS, plan.voterHosts()))
+                : JvmFlags.small();
         var spec = new NodeSpec(
                 id,
                 folder.resolve(id),
@@ -49,8 +52,7 @@ final class Layout {
                 listening(node, 2),
                 address(node, 2),
                 List.of(),
-                Stream.concat(JvmFlags.small().stream(), options.jvmFlags().stream())
-                        .toList(),
+                Stream.concat(jvmFlags.stream(), options.jvmFlags().stream()).toList(),
                 plan.nodeMain(),
                 options.nodeArguments());
         String voters = IntStream.range(0, FleetPlan.VOTERS)
