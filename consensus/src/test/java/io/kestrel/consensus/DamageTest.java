@@ -2,6 +2,8 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Vote;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -55,6 +57,23 @@ class DamageTest {
             cluster.wires.mend();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vote", "vote-copy"})
+    void eitherVoteFileAloneHoldsTheLatestVote(String damaged) {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            TestNode only = cluster.leader();
+            only.stop();
+            only.start();
+            cluster.awaitAllConfirmed();
+            long term = only.consensus().term();
+            only.stop();
+
+            TestCluster.flipByte(only.directory.resolve(damaged), 20);
+            assertThat(DataFolder.inspect(only.directory, "test", "n1").bootVote())
+                    .isEqualTo(new Vote(term, "n1"));
         }
     }
 
