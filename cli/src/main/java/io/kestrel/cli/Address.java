@@ -24,6 +24,12 @@ public record Address(String host, int port) {
         return address;
     }
 
+    /** Judged by what the name resolves to. One that does not resolve is not. */
+    public boolean isLoopback() {
+        var address = new InetSocketAddress(host, port);
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+
     public boolean isWildcard() {
         return host.equals("0.0.0.0") || host.equals("[::]");
     }

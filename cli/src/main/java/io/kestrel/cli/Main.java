@@ -14,6 +14,8 @@ import io.kestrel.cli.remote.ReadCommand;
 import io.kestrel.cli.remote.StatusCommand;
 import io.kestrel.cli.remote.TailCommand;
 import io.kestrel.cli.remote.VerifyCommand;
+import io.kestrel.cli.secrets.CertsCommand;
+import io.kestrel.cli.secrets.TokenCommand;
 import io.kestrel.cli.torture.TortureCommand;
 import io.kestrel.node.NodeConfig;
 import java.io.PrintStream;
@@ -62,6 +64,8 @@ public final class Main {
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            CertsCommand.class,
+            TokenCommand.class,
             BenchCommand.class,
             TortureCommand.class);
 

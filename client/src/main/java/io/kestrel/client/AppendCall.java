@@ -14,11 +14,15 @@ import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RequestCodec;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An append or a group, which is sent again unchanged until every member has a final answer. */
 final class AppendCall extends Call<List<AppendResult>> {
+
+    private static final Set<Invalid.Kind> ABOUT_THIS_ATTEMPT_ONLY = Set.of(
+            Invalid.Kind.OTHER_HISTORY, Invalid.Kind.BEYOND_HEAD, Invalid.Kind.UNAUTHENTICATED, Invalid.Kind.FORBIDDEN);
 
     private final @Nullable AppendResult[] settled;
 
@@ -67,11 +71,11 @@ final class AppendCall extends Call<List<AppendResult>> {
         return open ? null : answers();
     }
 
-    /** Most kinds of Invalid hold for every copy of a request. These two say nothing about an earlier one. */
+    /** Most kinds of Invalid hold for every copy of a request. These say nothing about an earlier one. */
     private AppendResult settle(AppendResult result) {
         if (mayHaveApplied > 1
                 && result instanceof Invalid invalid
-                && (invalid.kind() == Invalid.Kind.OTHER_HISTORY || invalid.kind() == Invalid.Kind.BEYOND_HEAD)) {
+                && ABOUT_THIS_ATTEMPT_ONLY.contains(invalid.kind())) {
             return new Unknown("an earlier attempt was not answered, and now: " + invalid.message());
         }
         return result;

@@ -4,6 +4,11 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.protocol.CallErrors;
+import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.RequestsMessage;
@@ -17,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One Exchange stream to one node. Calls made in the same turn of the event loop share a message. It never retries; it
@@ -135,16 +141,24 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     }
 
     void end(String why) {
+        end(why, null);
+    }
+
+    /** @param verdict the node's answer to every request that it has not answered, and to any that might follow */
+    private void end(String why, Wire.@Nullable Reply verdict) {
         if (ended) return;
         ended = true;
         stream.cancel(why, null);
         node.exchangeEnded();
+        // The verdict takes back one sending of each call, so those that never left must count as sent.
+        if (verdict != null) unsent.stream().filter(Attempt::isCurrent).forEach(attempt -> attempt.call.sent());
         List<Attempt> lost = new ArrayList<>(unanswered.values());
         lost.addAll(unsent);
         unanswered.clear();
         unsent.clear();
         for (Attempt attempt : lost) {
             if (!attempt.isCurrent()) continue;
+            if (verdict != null && route.settle(attempt.call, verdict)) continue;
             attempt.call.setBack(node.address + ": " + why);
             route.attemptFailed(attempt.call, node);
         }
@@ -224,6 +238,22 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-        route.loop.later(() -> end(Failures.describe(status)));
+        route.loop.later(() -> end(Failures.describe(status), verdictIn(trailers)));
+    }
+
+    /** A node explains itself in the trailers only after it has answered every request that it took. */
+    private static Wire.@Nullable Reply verdictIn(Metadata trailers) {
+        RuntimeException explained = CallErrors.fromTrailers(trailers);
+        if (explained instanceof UnavailableException refusal)
+            return Wire.Reply.newBuilder()
+                    .setRefused(ToWire.refused(refusal.asRefusal()))
+                    .build();
+        if (explained instanceof InvalidRequestException invalid
+                && invalid.answer().kind() == AppendResult.Invalid.Kind.UNAUTHENTICATED) {
+            return Wire.Reply.newBuilder()
+                    .setInvalid(ToWire.invalid(invalid.answer()))
+                    .build();
+        }
+        return null;
     }
 }

@@ -15,10 +15,12 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +139,7 @@ public final class KestrelClient implements AutoCloseable {
         private final List<String> addresses;
         private Duration timeout = Duration.ofSeconds(10);
         private ChannelCredentials credentials = InsecureChannelCredentials.create();
+        private @Nullable Supplier<String> token;
         private int mostCalls = 100_000;
         private @Nullable ClientRuntime runtime;
         private @Nullable UUID history;
@@ -164,6 +167,21 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
+        /** Connects by TLS, and trusts only the certificate authority in this PEM file. */
+        public Builder tls(Path authority) {
+            return credentials(Credentials.tls(authority));
+        }
+
+        public Builder token(String secret) {
+            return token(() -> secret);
+        }
+
+        /** For tokens that change: once the old one is revoked, the client carries on with what this gives. It must not block. */
+        public Builder token(Supplier<String> current) {
+            token = current;
+            return this;
+        }
+
         public Builder credentials(ChannelCredentials transport) {
             credentials = transport;
             return this;
@@ -177,7 +195,8 @@ public final class KestrelClient implements AutoCloseable {
 
         public KestrelClient build() {
             ClientRuntime threads = runtime != null ? runtime : ClientRuntime.start(1);
-            ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, credentials, history, mostCalls);
+            ChannelCredentials all = token == null ? credentials : Credentials.withToken(credentials, token);
+            ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, all, history, mostCalls);
             route.start();
             return new KestrelClient(route, runtime == null ? threads : null, timeout);
         }

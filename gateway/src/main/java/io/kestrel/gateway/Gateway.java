@@ -1,5 +1,7 @@
 package io.kestrel.gateway;
 
+import io.kestrel.gateway.access.Entrance;
+import io.kestrel.gateway.access.Lobby;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.gateway.door.Transport;
 import io.kestrel.gateway.grpc.GrpcDoor;
@@ -32,10 +34,13 @@ public final class Gateway implements AutoCloseable {
     public static Gateway start(EventStore store, Administration administration, GatewayOptions options) {
         var transport = new Transport(options.eventLoops());
         var desk = new Desk(store, options.bytesInFlight());
+        var entrance = new Entrance(
+                new Lobby(Transport.mostConnections(), options.bytesInFlight()), options.tls(), options.tokens());
         GrpcDoor grpc = null;
         try {
-            grpc = GrpcDoor.open(options.grpc(), transport, desk, administration, UmaService.bind(desk));
-            return new Gateway(transport, desk, grpc, HttpDoor.open(options.http(), transport, desk, administration));
+            grpc = GrpcDoor.open(options.grpc(), transport, entrance, desk, administration, UmaService.bind(desk));
+            return new Gateway(
+                    transport, desk, grpc, HttpDoor.open(options.http(), transport, entrance, desk, administration));
         } catch (RuntimeException e) {
             if (grpc != null) grpc.close();
             transport.close();

@@ -1,6 +1,9 @@
 package io.kestrel.gateway;
 
+import io.kestrel.gateway.access.ServerTls;
+import io.kestrel.gateway.access.Tokens;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a node listens for clients, and how much it spends on them. Port 0 picks a free one.
@@ -8,8 +11,15 @@ import java.net.InetSocketAddress;
  * @param eventLoops threads that serve all connections, of both doors
  * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused.
  *     Requests that are still arriving may hold as much again, and so may the pages of long reads and subscriptions.
+ * @param tls null to serve in the clear
  */
-public record GatewayOptions(InetSocketAddress grpc, InetSocketAddress http, int eventLoops, long bytesInFlight) {
+public record GatewayOptions(
+        InetSocketAddress grpc,
+        InetSocketAddress http,
+        int eventLoops,
+        long bytesInFlight,
+        @Nullable ServerTls tls,
+        Tokens tokens) {
     public GatewayOptions {
         if (eventLoops < 1) throw new IllegalArgumentException("eventLoops must be 1 or more, but is " + eventLoops);
     }
@@ -18,14 +28,23 @@ public record GatewayOptions(InetSocketAddress grpc, InetSocketAddress http, int
     public static GatewayOptions of(InetSocketAddress grpc, InetSocketAddress http) {
         Runtime runtime = Runtime.getRuntime();
         int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 8);
-        return new GatewayOptions(grpc, http, eventLoops, Math.min(runtime.maxMemory() / 8, 512L << 20));
+        return new GatewayOptions(
+                grpc, http, eventLoops, Math.min(runtime.maxMemory() / 8, 512L << 20), null, Tokens.notAskedFor());
     }
 
     public GatewayOptions withEventLoops(int count) {
-        return new GatewayOptions(grpc, http, count, bytesInFlight);
+        return new GatewayOptions(grpc, http, count, bytesInFlight, tls, tokens);
     }
 
     public GatewayOptions withBytesInFlight(long bytes) {
-        return new GatewayOptions(grpc, http, eventLoops, bytes);
+        return new GatewayOptions(grpc, http, eventLoops, bytes, tls, tokens);
+    }
+
+    public GatewayOptions withTls(ServerTls newTls) {
+        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, newTls, tokens);
+    }
+
+    public GatewayOptions withTokens(Tokens accepted) {
+        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, tls, accepted);
     }
 }

@@ -33,7 +33,10 @@ abstract class DoorTest {
     static final Event MEGABYTE = Event.of("Big").withData("x".repeat(Limits.DATA_BYTES));
 
     final MemoryStore store = new MemoryStore();
-    final Gateway gateway = Gateway.start(store, store, new GatewayOptions(ANY_PORT, ANY_PORT, 2, BUDGET_BYTES));
+    final Gateway gateway = Gateway.start(
+            store,
+            store,
+            GatewayOptions.of(ANY_PORT, ANY_PORT).withEventLoops(2).withBytesInFlight(BUDGET_BYTES));
     final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<ManagedChannel> channels = new ArrayList<>();

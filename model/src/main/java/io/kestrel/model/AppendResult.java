@@ -32,7 +32,11 @@ public sealed interface AppendResult {
             /** An {@code after} lies beyond the end of the log, which would switch its check off. */
             BEYOND_HEAD,
             /** The client is pinned to another history than this cluster's, so its positions mean nothing here. */
-            OTHER_HISTORY
+            OTHER_HISTORY,
+            /** The node asks for a token, and got none that it knows. */
+            UNAUTHENTICATED,
+            /** The token does not grant this. */
+            FORBIDDEN
         }
     }
 

@@ -14,6 +14,10 @@ public final class CallErrors {
     public static final Metadata.Key<String> HISTORY =
             Metadata.Key.of("kestrel-history", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** Carries {@code Bearer TOKEN}. */
+    public static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
     /** No node accepts a larger message. A client must accept one of this size too. */
     public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
@@ -25,7 +29,12 @@ public final class CallErrors {
     public static StatusRuntimeException toStatus(InvalidRequestException invalid) {
         var trailers = new Metadata();
         trailers.put(INVALID, ToWire.invalid(invalid.answer()));
-        return Status.INVALID_ARGUMENT.withDescription(invalid.getMessage()).asRuntimeException(trailers);
+        Status status = switch (invalid.answer().kind()) {
+            case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+            case FORBIDDEN -> Status.PERMISSION_DENIED;
+            case MALFORMED, TOO_LARGE, KEY_REUSED, BEYOND_HEAD, OTHER_HISTORY -> Status.INVALID_ARGUMENT;
+        };
+        return status.withDescription(invalid.getMessage()).asRuntimeException(trailers);
     }
 
     public static StatusRuntimeException toStatus(UnavailableException unavailable) {

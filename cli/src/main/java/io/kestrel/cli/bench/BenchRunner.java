@@ -4,6 +4,7 @@ import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.ExitCode;
 import io.kestrel.cli.Output;
+import io.kestrel.cli.remote.ClientSecurity;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -87,6 +88,12 @@ final class BenchRunner {
             description = "Where the HTML report and the nodes' output go. Default: reports.")
     Path reports = Path.of("reports");
 
+    @Option(names = "--secure", description = "Start the nodes with TLS on every port, and tokens.")
+    boolean secure;
+
+    @Mixin
+    ClientSecurity security;
+
     int run(Scenario scenario) {
         BenchOptions options = options();
         Path folder = folderFor(scenario.name());
@@ -119,6 +126,10 @@ final class BenchRunner {
         if (seconds != null && seconds < 1) throw CommandFailure.invalid("--seconds must be 1 or more.");
         if (warmUp != null && warmUp < 0) throw CommandFailure.invalid("--warm-up must be 0 or more.");
         if (nodes < 1) throw CommandFailure.invalid("--nodes must be 1 or more.");
+        if (secure && !connect.isEmpty())
+            throw CommandFailure.invalid(
+                    "--secure is for nodes that the run starts. With --connect, give --ca and --token-file.");
+        List<String> addresses = connect.stream().map(Address::toString).toList();
         return new BenchOptions(
                 seed,
                 scale,
@@ -127,8 +138,10 @@ final class BenchRunner {
                 rate == null ? OptionalDouble.empty() : OptionalDouble.of(rate),
                 nodes,
                 dir,
-                connect.stream().map(Address::toString).toList(),
+                addresses,
                 jvmFlags,
-                nodeArguments);
+                nodeArguments,
+                secure,
+                security.credentials(addresses));
     }
 }

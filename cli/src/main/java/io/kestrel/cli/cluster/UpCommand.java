@@ -78,6 +78,11 @@ public final class UpCommand implements Callable<Integer> {
             description = "Return when the cluster is ready, and leave it running.")
     boolean detach;
 
+    @Option(
+            names = "--secure",
+            description = "Use TLS and tokens, made in DIR/secrets. Commands on this machine find them by themselves.")
+    boolean secure;
+
     @Mixin
     Output output = new Output();
 
@@ -90,6 +95,9 @@ public final class UpCommand implements Callable<Integer> {
         output.note((resuming ? "Resuming" : "Founding") + " a cluster of "
                 + cluster.nodes().size() + " in " + cluster.dir() + " ...");
         start(cluster, resuming);
+        cluster.secrets()
+                .ifPresent(secrets ->
+                        output.note("Clients need " + secrets.authority() + " and one of the tokens beside it."));
         output.result(() -> describe(cluster), () -> toJson(cluster));
         return detach ? ExitCode.OK : runInForeground(cluster);
     }
@@ -109,7 +117,8 @@ public final class UpCommand implements Callable<Integer> {
                 .nodes(count)
                 .replicas(readers)
                 .basePort(port)
-                .detached(detach);
+                .detached(detach)
+                .secure(secure);
     }
 
     private void requireEmpty() {

@@ -34,7 +34,8 @@ import picocli.CommandLine.Mixin;
         Example:
           kestrel node --id n1 --cluster tickets --data /var/lib/kestrel \\
             --grpc 10.0.0.1:50051 --http 10.0.0.1:50052 --peer 10.0.0.1:50053 \\
-            --voters n1=10.0.0.1:50053,n2=10.0.0.2:50053,n3=10.0.0.3:50053
+            --voters n1=10.0.0.1:50053,n2=10.0.0.2:50053,n3=10.0.0.3:50053 \\
+            --tls /etc/kestrel/n1 --tokens /etc/kestrel/tokens
 
         Exit codes:
           0 stopped politely, 1 could not start, 2 invalid options, 70 disk failure
@@ -62,6 +63,7 @@ public final class NodeCommand implements Runnable {
     public void run() {
         NodeConfig config = adjust.apply(options.node());
         GatewayOptions doors = options.gateway();
+        options.security.requireLockedOrLocal(options.grpc, options.http, options.peer);
         // A node that cannot serve clients should not first create a folder and join an election.
         PortCheck.requireFree(options.grpc, "Stop whatever uses it, or choose another with --grpc.");
         PortCheck.requireFree(options.http, "Stop whatever uses it, or choose another with --http.");

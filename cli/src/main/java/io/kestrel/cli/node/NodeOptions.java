@@ -142,6 +142,9 @@ final class NodeOptions {
     Path config;
 
     @Mixin
+    SecurityOptions security = new SecurityOptions();
+
+    @Mixin
     SizeOptions sizes = new SizeOptions();
 
     NodeConfig node() {
@@ -154,13 +157,15 @@ final class NodeOptions {
                 reachable(advertisedGrpc, grpc, self),
                 reachable(advertisedHttp, http, self),
                 replicaOf == null);
-        return NodeConfig.of(PeerOptions.of(cluster, member, peer.toString()), consensus(self))
+        return NodeConfig.of(
+                        PeerOptions.of(cluster, member, peer.toString()).withSockets(security.peerSockets(cluster)),
+                        consensus(self))
                 .withTree(tree())
                 .withSize(sizes.size());
     }
 
     GatewayOptions gateway() {
-        GatewayOptions options = GatewayOptions.of(grpc.resolve(), http.resolve());
+        GatewayOptions options = security.lock(GatewayOptions.of(grpc.resolve(), http.resolve()), cluster);
         return eventLoops == null ? options : options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
     }
 

@@ -1,11 +1,13 @@
 package io.kestrel.cli.remote;
 
+import io.grpc.ChannelCredentials;
 import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.NodeHandle;
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.cluster.ClusterFile;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say which cluster a command is for. */
@@ -39,6 +42,19 @@ public final class Connection {
     @Nullable
     Double timeoutSeconds;
 
+    @Mixin
+    ClientSecurity security = new ClientSecurity();
+
+    /** For a cluster that 'up' started, its own admin's. */
+    public ChannelCredentials credentials() {
+        Path local = dir != null || given != null ? dir : Path.of(UpCommand.DEFAULT_DIR);
+        return Optional.ofNullable(local)
+                .filter(folder -> Files.exists(folder.resolve(ClusterFile.NAME)))
+                .flatMap(folder -> ClusterFile.readFrom(folder).flatMap(file -> file.secretsIn(folder)))
+                .map(own -> security.credentials(addresses(), own.authority(), own.secretFile(Grant.ADMIN)))
+                .orElseGet(() -> security.credentials(addresses()));
+    }
+
     public List<String> addresses() {
         if (dir != null) {
             Path named = dir;
@@ -62,11 +78,14 @@ public final class Connection {
     }
 
     public KestrelClient open() {
-        return KestrelClient.builder(addresses()).timeout(timeout()).build();
+        return KestrelClient.builder(addresses())
+                .credentials(credentials())
+                .timeout(timeout())
+                .build();
     }
 
     public NodeHandle openNode(ClientRuntime runtime, String address) {
-        return NodeHandle.open(runtime, address);
+        return NodeHandle.open(runtime, address, credentials());
     }
 
     /** The client gives only its last reason for failing, which need not say whom it tried. */

@@ -53,7 +53,7 @@ final class Operator {
                         ExitCode.UNAVAILABLE,
                         id + " does not answer. Start it, or give its gRPC address with --connect."));
         try (ClientRuntime runtime = ClientRuntime.start(1);
-                NodeHandle node = NodeHandle.open(runtime, address)) {
+                NodeHandle node = connection.openNode(runtime, address)) {
             Admin admin = node.admin(connection.timeoutOr(DEFAULT_TIMEOUT));
             Progress.during(() -> request.accept(admin), output, () -> what);
         } catch (InvalidRequestException e) {

@@ -1,9 +1,11 @@
 package io.kestrel.cli.remote;
 
+import io.grpc.ChannelCredentials;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.ExitCode;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
@@ -30,16 +32,17 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
         Duration timeout = connection.timeoutOr(TIMEOUT);
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
         var survey = new Survey(answers);
+        ChannelCredentials credentials = connection.credentials();
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
-            answers.putAll(ask(runtime, connection.addresses(), timeout));
+            answers.putAll(ask(runtime, credentials, connection.addresses(), timeout));
             for (List<String> next = survey.notYetAsked(); !next.isEmpty(); next = survey.notYetAsked())
-                answers.putAll(ask(runtime, next, timeout));
+                answers.putAll(ask(runtime, credentials, next, timeout));
         }
         if (survey.statuses().isEmpty()) {
             throw new CommandFailure(
                     ExitCode.UNAVAILABLE,
                     "No node answers at " + String.join(", ", answers.keySet())
-                            + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect.");
+                            + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect. One that uses TLS needs --ca, and must be named as in its certificate.");
         }
         return survey;
     }
@@ -123,12 +126,14 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
     }
 
     private static Map<String, Optional<NodeStatus>> ask(
-            ClientRuntime runtime, List<String> addresses, Duration timeout) {
+            ClientRuntime runtime, ChannelCredentials credentials, List<String> addresses, Duration timeout) {
         Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
         for (String address : addresses) {
-            NodeHandle node = NodeHandle.open(runtime, address);
+            NodeHandle node = NodeHandle.open(runtime, address, credentials);
             calls.put(address, node.status(timeout).handle((status, failure) -> {
                 node.close();
+                // A node that turns the token away has answered, and what it said is what the operator needs to hear.
+                if (failure != null && failure.getCause() instanceof InvalidRequestException denial) throw denial;
                 return Optional.ofNullable(status);
             }));
         }

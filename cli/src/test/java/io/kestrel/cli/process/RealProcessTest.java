@@ -81,6 +81,7 @@ abstract class RealProcessTest {
     /** A client as applications have it, which settles every call. */
     final KestrelClient client() {
         return closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+                .credentials(cluster.credentials())
                 .runtime(runtime)
                 .timeout(PATIENCE)
                 .build());
@@ -90,7 +91,7 @@ abstract class RealProcessTest {
     final Direct at(LocalNode node) {
         return new Direct(handles.computeIfAbsent(
                 node.id() + "/" + node.pid(),
-                _ -> closedAfterwards(NodeHandle.open(runtime, node.spec().grpc()))));
+                _ -> closedAfterwards(NodeHandle.open(runtime, node.spec().grpc(), cluster.credentials()))));
     }
 
     /** Returns once they are buying. */

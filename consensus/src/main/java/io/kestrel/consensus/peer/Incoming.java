@@ -34,7 +34,7 @@ final class Incoming {
 
     /** @param vetting says why the peer is not acceptable, or returns null */
     void run(Hello own, Function<Hello, @Nullable String> vetting) throws IOException {
-        Hello hello = link.exchange(own);
+        Hello hello = link.exchange(own, false);
         peer = hello;
         requireNo(vetting.apply(hello));
         link.run(frame -> {

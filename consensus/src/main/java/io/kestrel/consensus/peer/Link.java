@@ -21,6 +21,10 @@ final class Link {
 
     final Outbox outbox;
     private final Socket socket;
+    private final Sockets sockets;
+    /** The socket, or TLS on top of it. Closing TLS would wait for a blocked writer, so it is the socket that is closed. */
+    private Socket wire;
+
     private final long silenceLimitTicks;
     // Time is counted in ticks that this process was awake for, so that its own pause is not blamed on the peer.
     private final AtomicLong silentTicks = new AtomicLong();
@@ -29,17 +33,21 @@ final class Link {
 
     Link(Socket socket, PeerOptions options) {
         this.socket = socket;
+        sockets = options.sockets();
+        wire = socket;
         outbox = new Outbox(options.maxQueuedBytes());
         silenceLimitTicks = Math.max(4, options.silenceLimit().dividedBy(PeerNetwork.TICK));
     }
 
     /** Both sides speak first, so that each can tell its operator what is wrong with the other. */
-    Hello exchange(Hello own) throws IOException {
+    Hello exchange(Hello own, boolean outgoing) throws IOException {
         socket.setTcpNoDelay(true);
-        OutputStream out = new BufferedOutputStream(socket.getOutputStream(), 512);
+        wire = sockets.secure(socket, outgoing);
+        silentTicks.set(0);
+        OutputStream out = new BufferedOutputStream(wire.getOutputStream(), 512);
         own.toFrame().writeTo(out);
         out.flush();
-        return Hello.readFrom(socket.getInputStream());
+        return Hello.readFrom(wire.getInputStream());
     }
 
     /** Reads on the calling thread until the link fails, which is the only way out. */
@@ -48,7 +56,7 @@ final class Link {
                 .daemon()
                 .name(Thread.currentThread().getName() + "-writer")
                 .start(this::write);
-        InputStream in = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);
+        InputStream in = new BufferedInputStream(wire.getInputStream(), BUFFER_BYTES);
         Runnable heard = () -> silentTicks.lazySet(0);
         while (true) {
             Frame frame = Frame.readFrom(in, PeerNetwork.MAX_MESSAGE_BYTES, heard);
@@ -61,7 +69,7 @@ final class Link {
 
     private void write() {
         try {
-            OutputStream out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
+            OutputStream out = new BufferedOutputStream(wire.getOutputStream(), BUFFER_BYTES);
             for (Frame frame; (frame = outbox.take(true)) != null; out.flush()) {
                 do frame.writeTo(out);
                 while ((frame = outbox.take(false)) != null);

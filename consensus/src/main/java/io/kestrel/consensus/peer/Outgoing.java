@@ -43,7 +43,7 @@ final class Outgoing {
         try {
             if (!from.isAnyLocalAddress()) socket.bind(new InetSocketAddress(from, 0));
             socket.connect(Sockets.resolve(address));
-            String objection = vetting.apply(link.exchange(own));
+            String objection = vetting.apply(link.exchange(own, true));
             if (objection != null) throw new ProtocolException(objection);
             link.run(this::receive);
         } catch (IOException | RuntimeException e) {

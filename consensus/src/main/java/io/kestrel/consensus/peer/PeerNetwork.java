@@ -36,6 +36,8 @@ public final class PeerNetwork implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
     private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
     private static final int MAX_INCOMING = 4096;
+    /** Each costs a thread until it has introduced itself, or the silence limit ends it. */
+    private static final int MAX_STRANGERS = 256;
 
     /** Each lane to a peer is a connection of its own, so that no lane queues behind another. */
     public enum Lane {
@@ -65,6 +67,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final Map<Integer, Incoming.Service> services = new ConcurrentHashMap<>();
     private final Map<Route, Outgoing> outgoing = new ConcurrentHashMap<>();
     private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
+    private final Strangers<Incoming> strangers = new Strangers<>(MAX_STRANGERS, stranger -> stranger.link.close());
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
     private final LongAdder sentBytes = new LongAdder();
     private volatile @Nullable UUID history;
@@ -222,6 +225,7 @@ public final class PeerNetwork implements AutoCloseable {
                 }
                 Incoming connection = new Incoming(socket, options, services, sentBytes);
                 incoming.add(connection);
+                strangers.enter(connection, socket.getInetAddress(), 1);
                 thread("from-" + socket.getPort()).start(() -> serve(connection));
             } catch (IOException e) {
                 if (closed) return;
@@ -233,12 +237,16 @@ public final class PeerNetwork implements AutoCloseable {
 
     private void serve(Incoming connection) {
         try {
-            connection.run(new Hello(options.cluster(), history, options.self(), Lane.CALLS), this::objectionTo);
+            connection.run(new Hello(options.cluster(), history, options.self(), Lane.CALLS), peer -> {
+                strangers.leave(connection);
+                return objectionTo(peer);
+            });
         } catch (IOException e) {
             LOG.debug("A peer's connection ended: {}", e.getMessage());
         } finally {
             connection.link.close();
             incoming.remove(connection);
+            strangers.leave(connection);
         }
         Hello peer = connection.peer();
         if (peer != null && peer.lane() == Lane.CONTROL && peer.history() != null && objectionTo(peer) == null) {

@@ -5,7 +5,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 
-/** Where a node's peer connections come from. Mutual TLS belongs in an implementation of this. */
+/** Where a node's peer connections come from.   */
 public interface Sockets {
     Sockets PLAIN = new Sockets() {
         @Override
@@ -24,6 +24,11 @@ public interface Sockets {
 
     /** Not yet bound or connected. */
     Socket newSocket() throws IOException;
+
+    /** Returns what to read and write, once the other side has proved who it is. Only {@code connected} is ever closed. */
+    default Socket secure(Socket connected, boolean outgoing) throws IOException {
+        return connected;
+    }
 
     /** Parses {@code host:port}, and looks the host up. */
     static InetSocketAddress resolve(String address) {

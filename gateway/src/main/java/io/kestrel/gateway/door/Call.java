@@ -2,6 +2,7 @@ package io.kestrel.gateway.door;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -44,6 +45,7 @@ public final class Call {
 
     private final Desk desk;
     private final Client client;
+    private final Permit permit;
     private final Caller caller;
     private final BooleanSupplier writable;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -57,9 +59,10 @@ public final class Call {
     }
 
     /** @param timeout bounds the wait for an answer or for a head, but not the time that a stream may take */
-    public Call(Desk desk, Client client, Duration timeout, BooleanSupplier writable) {
+    public Call(Desk desk, Client client, Permit permit, Duration timeout, BooleanSupplier writable) {
         this.desk = desk;
         this.client = client;
+        this.permit = permit;
         this.caller = Caller.within(
                 client.id(), timeout.compareTo(Desk.LONGEST_TIMEOUT) > 0 ? Desk.LONGEST_TIMEOUT : timeout);
         this.writable = writable;
@@ -79,6 +82,7 @@ public final class Call {
 
     /** Charges the request to its connection until it is answered. To be called before {@link #start}. */
     public void admit(int requestBytes) {
+        permit.require();
         admission.set(desk.admit(client, requestBytes));
         ended.thenRun(this::dismiss);
     }
@@ -193,7 +197,9 @@ public final class Call {
             ended.thenRun(subscription::close);
             onOpen.run();
             while (true) {
-                sink.accept(subscription.next(slot));
+                Delivery delivery = subscription.next(slot);
+                permit.require();
+                sink.accept(delivery);
                 awaitWritable();
                 slot.sent();
             }
@@ -227,6 +233,7 @@ public final class Call {
     }
 
     private void requireOpen() {
+        permit.require();
         if (cutOff) {
             throw new UnavailableException(
                     "this reader fell behind while the node was short of memory; resume after the last position received",

@@ -30,6 +30,7 @@ public final class Desk {
     private static final int REQUEST_OVERHEAD_BYTES = 512;
 
     private static final int BYTES_PER_STREAM = 16 << 10;
+    private static final int BYTES_PER_CALL = 2 << 10;
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
 
@@ -37,6 +38,7 @@ public final class Desk {
     private final Budget arriving;
     private final Budget bytes;
     private final Budget streams;
+    private final Budget calls;
     private final PagePool pages;
     private final AtomicLong clients = new AtomicLong();
     private final AtomicInteger unanswered = new AtomicInteger();
@@ -46,6 +48,7 @@ public final class Desk {
         this.store = store;
         this.arriving = new Budget(bytesInFlight);
         this.bytes = new Budget(bytesInFlight);
+        this.calls = new Budget(Math.max(16_384, bytesInFlight / BYTES_PER_CALL));
         this.pages = new PagePool(bytesInFlight);
         this.streams = new Budget(Math.max(64, bytesInFlight / BYTES_PER_STREAM));
     }
@@ -59,7 +62,8 @@ public final class Desk {
     }
 
     public Client newClient() {
-        return new Client(clients.incrementAndGet(), arriving.newShare(), bytes.newShare(), streams.newShare());
+        return new Client(
+                clients.incrementAndGet(), arriving.newShare(), bytes.newShare(), streams.newShare(), calls.newShare());
     }
 
     public long bytesInFlight() {

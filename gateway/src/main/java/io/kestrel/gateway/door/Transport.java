@@ -1,6 +1,9 @@
 package io.kestrel.gateway.door;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.kestrel.gateway.access.Lobby;
 import io.kestrel.model.StartupException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -12,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Locale;
@@ -45,8 +49,21 @@ public final class Transport implements AutoCloseable {
         return loops;
     }
 
-    public Class<? extends ServerChannel> serverChannel() {
-        return epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    /** Listeners whose new connections all pass through the lobby. */
+    public ChannelFactory<ServerChannel> listeners(Lobby lobby) {
+        return () -> {
+            ServerChannel listener = epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+            listener.pipeline().addLast(lobby);
+            return listener;
+        };
+    }
+
+    /** As many again may wait in the lobby, and the log and the index must still be able to open their files. */
+    public static int mostConnections() {
+        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+        return Math.clamp(Math.min(files / 3, Runtime.getRuntime().maxMemory() / Lobby.CONNECTION_BYTES), 16, 100_000);
     }
 
     public EventExecutor currentLoop() {

@@ -4,10 +4,13 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Pass;
 import io.kestrel.gateway.door.Client;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Caller;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;
@@ -43,6 +46,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     private final EventExecutor loop;
     private final Desk desk;
     private final Client client;
+    private final Pass pass = TokenCheck.permit().pass();
     private final Supplier<NodeStatus> status;
     private final Outbox outbox;
 
@@ -89,12 +93,13 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         awaitingMessage = false;
         arrivalNanos = System.nanoTime();
         try {
+            pass.require(Grant.READ);
             Envelope opened = new Envelope(message);
             if (!opened.history().isEmpty()) pinned = FromWire.uuid("history", opened.history());
             if (opened.hasNext()) envelope = opened;
             else outbox.addPong(status.get());
-        } catch (InvalidRequestException e) {
-            ending = CallErrors.toStatus(e);
+        } catch (InvalidRequestException | UnavailableException e) {
+            ending = GrpcDoor.toStatus(e);
         }
         takeRequests();
         // Replies leave in a later turn, so that whatever else this read of the socket brought can share a message.
@@ -182,6 +187,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
             desk.requireHistory(pinned);
             charge = desk.admit(client, bytes);
             Wire.Request request = from.parse();
+            pass.require(request.hasAppend() || request.hasGroup() ? Grant.APPEND : Grant.READ);
             ticket = new Ticket(request, charge, onDone);
             outcome = ticket.submit(request, desk, new Caller(client.id(), arrivalNanos + timeoutNanos(request)));
         } catch (RuntimeException e) {

@@ -10,6 +10,8 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.kestrel.gateway.access.Entrance;
+import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.door.Client;
 import io.kestrel.gateway.door.DeclinedException;
 import io.kestrel.gateway.door.Desk;
@@ -46,6 +48,7 @@ public final class GrpcDoor implements AutoCloseable {
     public static GrpcDoor open(
             InetSocketAddress address,
             Transport transport,
+            Entrance entrance,
             Desk desk,
             Administration admin,
             ServerServiceDefinition guest) {
@@ -55,19 +58,22 @@ public final class GrpcDoor implements AutoCloseable {
                 HealthService.bind(desk),
                 ProtoReflectionServiceV1.newInstance().bindService(),
                 guest);
+        ServerTls tls = entrance.tls();
         return new GrpcDoor(Transport.bind(
                 "gRPC",
                 address,
                 () -> NettyServerBuilder.forAddress(address)
                         .bossEventLoopGroup(transport.loops())
                         .workerEventLoopGroup(transport.loops())
-                        .channelType(transport.serverChannel())
+                        .channelFactory(transport.listeners(entrance.lobby()))
+                        .sslContext(tls == null ? null : tls.grpc())
                         .withOption(ChannelOption.SO_REUSEADDR, true)
                         .withOption(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
                         .directExecutor()
                         .flowControlWindow(WINDOW_BYTES)
                         .maxInboundMessageSize(CallErrors.MAX_MESSAGE_BYTES)
                         .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
+                        .maxConnectionIdle(5, TimeUnit.MINUTES)
                         .keepAliveTime(30, TimeUnit.SECONDS)
                         .keepAliveTimeout(60, TimeUnit.SECONDS)
                         .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
@@ -82,6 +88,8 @@ public final class GrpcDoor implements AutoCloseable {
                         })
                         .addStreamTracerFactory(Intake.factory())
                         .intercept(Intake.closingOnExcess(transport))
+                        // The last one added runs first.
+                        .intercept(new TokenCheck(entrance))
                         .addServices(services)
                         .build()
                         .start()));

@@ -8,6 +8,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.kestrel.gateway.door.Budget;
+import io.kestrel.gateway.door.Client;
 import io.kestrel.gateway.door.Transport;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,14 @@ final class Intake extends ServerStreamTracer {
     static final Status TOO_MUCH =
             Status.UNAVAILABLE.withDescription("overloaded: too many large messages are arriving at once");
 
+    private static final Status TOO_MANY =
+            Status.UNAVAILABLE.withDescription("overloaded: this connection has more than its share of calls open");
+
     private static final int FREE_BYTES = 16 << 10;
     private static final Context.Key<Intake> CURRENT = Context.key("kestrel-intake");
 
     private Budget.@Nullable Share share;
+    private Budget.@Nullable Share calls;
     private Runnable onExcess = () -> {};
     private long arrivedBytes;
     private long heldBytes;
@@ -45,7 +50,14 @@ final class Intake extends ServerStreamTracer {
             @Override
             public <Q, A> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-                current().share = GrpcDoor.clientOf(call).arriving();
+                Client client = GrpcDoor.clientOf(call);
+                // A call that never sends its message costs memory too.
+                if (!client.calls().tryHold(1)) {
+                    call.close(TOO_MANY, new Metadata());
+                    return new ServerCall.Listener<>() {};
+                }
+                current().calls = client.calls();
+                current().share = client.arriving();
                 current().onExcess(transport.currentLoop(), () -> call.close(TOO_MUCH, new Metadata()));
                 return next.startCall(call, headers);
             }
@@ -91,6 +103,8 @@ final class Intake extends ServerStreamTracer {
     public void streamClosed(Status status) {
         forget();
         share = null;
+        if (calls != null) calls.release(1);
+        calls = null;
     }
 
     private void forget() {

@@ -130,7 +130,7 @@ public final class Service {
             this.prototype = prototype;
             this.body = body;
             this.onFailure = onFailure;
-            this.call = new Call(desk, GrpcDoor.clientOf(grpc), timeout(), grpc::isReady);
+            this.call = new Call(desk, GrpcDoor.clientOf(grpc), TokenCheck.permit(), timeout(), grpc::isReady);
         }
 
         @Override
@@ -138,7 +138,7 @@ public final class Service {
             received = true;
             try {
                 call.admit(bytes.length);
-            } catch (UnavailableException e) {
+            } catch (InvalidRequestException | UnavailableException e) {
                 fail(e);
                 return;
             }

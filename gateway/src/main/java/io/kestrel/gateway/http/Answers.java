@@ -77,6 +77,11 @@ final class Answers {
             case Invalid invalid ->
                 switch (invalid.kind()) {
                     case MALFORMED -> HttpResponseStatus.BAD_REQUEST;
+                    case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+                    case UNAUTHENTICATED -> {
+                        response.header("WWW-Authenticate", "Bearer");
+                        yield HttpResponseStatus.UNAUTHORIZED;
+                    }
                     case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
                     case KEY_REUSED, BEYOND_HEAD, OTHER_HISTORY -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
                 };

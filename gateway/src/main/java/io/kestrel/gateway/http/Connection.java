@@ -1,5 +1,8 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Entrance;
+import io.kestrel.gateway.access.Pass;
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.door.Call;
 import io.kestrel.gateway.door.Client;
 import io.kestrel.gateway.door.Desk;
@@ -10,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,9 +34,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private final Channel channel;
+    private final Entrance entrance;
     private final Desk desk;
     private final Router router;
     private final Client client;
+    private final HeadMeter headMeter;
     private final Queue<Upload> waiting = new ArrayDeque<>();
 
     private @Nullable Upload arriving;
@@ -41,18 +47,26 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private @Nullable Call call;
     private boolean answering;
+    private boolean admitted;
 
-    Connection(Channel channel, Desk desk, Router router) {
+    Connection(Channel channel, Entrance entrance, Desk desk, Router router) {
         this.channel = channel;
         this.desk = desk;
         this.router = router;
+        this.entrance = entrance;
         this.client = desk.newClient();
+        this.headMeter = new HeadMeter(client.arriving());
+    }
+
+    HeadMeter headMeter() {
+        return headMeter;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) throws IOException {
+        headMeter.decoded();
         if (last != null) return;
-        if (part instanceof HttpRequest head) arriving = new Upload(head, client.arriving());
+        if (part instanceof HttpRequest head) arriving = receive(head);
         Upload upload = arriving;
         if (upload == null) return;
         if (part.decoderResult().isFailure()) {
@@ -99,6 +113,20 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         context.close();
     }
 
+    /** The token is checked before the body arrives, so that a stranger's body is never kept. */
+    private Upload receive(HttpRequest head) {
+        var upload = new Upload(head, client.arriving());
+        try {
+            upload.identifiedAs(entrance.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+            if (!admitted) entrance.lobby().admit(channel.localAddress(), channel.remoteAddress());
+            admitted = true;
+        } catch (InvalidRequestException unknown) {
+            if (router.needsNoToken(head)) upload.identifiedAs(Pass.ANYONE);
+            else upload.reject(unknown);
+        }
+        return upload;
+    }
+
     private void serveNext() {
         Upload next = answering ? null : waiting.poll();
         channel.config().setAutoRead(waiting.isEmpty());
@@ -111,7 +139,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (!keepOpen) response.header("Connection", "close");
         try {
             Request request = next.finish();
-            Call started = new Call(desk, client, request.timeout(), channel::isWritable);
+            Permit permit = new Permit(next.pass(), router.grantNeededFor(request)).require();
+            Call started = new Call(desk, client, permit, request.timeout(), channel::isWritable);
             // An operator needs the status most when the node is overloaded.
             if (!request.path().equals(AdminRoutes.STATUS)) started.admit(request.bodyBytes());
             call = started;

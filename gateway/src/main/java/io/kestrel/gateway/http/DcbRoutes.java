@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.door.Call;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -21,7 +22,7 @@ final class DcbRoutes {
     static List<Route> all() {
         return List.of(
                 Route.get("/dcb/read", DcbRoutes::read, "query", "options"),
-                Route.post("/dcb/append", DcbRoutes::append));
+                Route.post("/dcb/append", DcbRoutes::append).needing(Grant.APPEND));
     }
 
     private static void read(Request request, Call call, Response response) {

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Entrance;
+import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.gateway.door.Transport;
 import io.kestrel.node.Administration;
@@ -30,7 +32,8 @@ public final class HttpDoor implements AutoCloseable {
         this.listener = listener;
     }
 
-    public static HttpDoor open(InetSocketAddress address, Transport transport, Desk desk, Administration admin) {
+    public static HttpDoor open(
+            InetSocketAddress address, Transport transport, Entrance entrance, Desk desk, Administration admin) {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
         routes.addAll(AdminRoutes.all(desk.store(), admin));
         routes.addAll(DcbRoutes.all());
@@ -42,17 +45,21 @@ public final class HttpDoor implements AutoCloseable {
                 .setMaxChunkSize(64 << 10);
         ServerBootstrap server = new ServerBootstrap()
                 .group(transport.loops())
-                .channel(transport.serverChannel())
+                .channelFactory(transport.listeners(entrance.lobby()))
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        ServerTls tls = entrance.tls();
+                        if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
+                        var connection = new Connection(channel, entrance, desk, router);
                         channel.pipeline()
                                 .addLast(
                                         new IdleStateHandler(0, 0, IDLE_SECONDS),
+                                        connection.headMeter(),
                                         new HttpServerCodec(limits),
-                                        new Connection(channel, desk, router));
+                                        connection);
                     }
                 });
         return new HttpDoor(Transport.bind("HTTP", address, () -> {

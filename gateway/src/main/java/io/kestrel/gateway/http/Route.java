@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.door.Call;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
@@ -7,22 +8,33 @@ import java.util.List;
 /**
  * @param parameters the query parameters that it takes, besides the timeout
  * @param blocks whether it needs a virtual thread, for which it may have to queue behind long reads
+ * @param needs what the token must grant. Unless a route says otherwise, a POST is for admins.
  */
-record Route(HttpMethod method, String path, List<String> parameters, boolean blocks, Handler handler) {
+record Route(HttpMethod method, String path, List<String> parameters, boolean blocks, Grant needs, Handler handler) {
     /** What it throws becomes the answer. */
     interface Handler {
         void handle(Request request, Call call, Response response);
     }
 
     static Route get(String path, Handler handler, String... parameters) {
-        return new Route(HttpMethod.GET, path, List.of(parameters), true, handler);
+        Grant needs = path.startsWith("/v1/admin/") ? Grant.ADMIN : Grant.READ;
+        return new Route(HttpMethod.GET, path, List.of(parameters), true, needs, handler);
     }
 
     static Route post(String path, Handler handler) {
-        return new Route(HttpMethod.POST, path, List.of(), true, handler);
+        return new Route(HttpMethod.POST, path, List.of(), true, Grant.ADMIN, handler);
     }
 
     Route nonBlocking() {
-        return new Route(method, path, parameters, false, handler);
+        return new Route(method, path, parameters, false, needs, handler);
+    }
+
+    /** The console's own files hold no data, and a browser must load them before it can ask for a token. */
+    boolean isOpen() {
+        return method.equals(HttpMethod.GET) && (path.equals("/") || path.startsWith("/console/"));
+    }
+
+    Route needing(Grant grant) {
+        return new Route(method, path, parameters, blocks, grant, handler);
     }
 }

@@ -1,9 +1,12 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.door.Call;
 import io.kestrel.protocol.FromWire;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +23,20 @@ final class Router {
 
     Router(List<Route> list) {
         for (Route route : list) routes.put(route.path(), route);
+    }
+
+    /** Only the plainest spelling of an open route counts, and only without a body. */
+    boolean needsNoToken(HttpRequest head) {
+        Route route = routes.get(head.uri());
+        return route != null
+                && route.isOpen()
+                && HttpUtil.getContentLength(head, 0L) == 0
+                && !HttpUtil.isTransferEncodingChunked(head);
+    }
+
+    Grant grantNeededFor(Request request) {
+        Route route = routes.get(request.path());
+        return route == null ? Grant.READ : route.needs();
     }
 
     void dispatch(Request request, Call call, Response response) {
@@ -51,6 +68,7 @@ final class Router {
             } else if (route.method().equals(HttpMethod.POST)
                     && request.header("Sec-Fetch-Site").equals("cross-site")) {
                 // Any Content-Type is accepted, so any web page could otherwise post to a node on its reader's machine.
+
                 Answers.sendError(
                         response,
                         HttpResponseStatus.FORBIDDEN,

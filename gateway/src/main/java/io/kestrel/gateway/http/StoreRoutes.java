@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.door.Call;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -23,11 +24,18 @@ final class StoreRoutes {
 
     static List<Route> all() {
         return List.of(
-                Route.post("/v1/append", StoreRoutes::append).nonBlocking(),
-                Route.post("/v1/group", StoreRoutes::group).nonBlocking(),
-                Route.post("/v1/read", (request, call, response) -> read(request.json(FromJson::read), call, response)),
+                Route.post("/v1/append", StoreRoutes::append)
+                        .needing(Grant.APPEND)
+                        .nonBlocking(),
+                Route.post("/v1/group", StoreRoutes::group)
+                        .needing(Grant.APPEND)
+                        .nonBlocking(),
+                Route.post("/v1/read", (request, call, response) -> read(request.json(FromJson::read), call, response))
+                        .needing(Grant.READ),
                 Route.post(
-                        "/v1/count", (request, call, response) -> read(request.json(FromJson::count), call, response)),
+                                "/v1/count",
+                                (request, call, response) -> read(request.json(FromJson::count), call, response))
+                        .needing(Grant.READ),
                 Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
                 Route.get("/v1/subscribe", EventStream::serve, "after", "query", "progress"));
     }

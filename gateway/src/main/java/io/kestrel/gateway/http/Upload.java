@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Pass;
 import io.kestrel.gateway.door.Budget;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.model.InvalidRequestException;
@@ -9,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ final class Upload {
     private long receivedBytes;
     private long heldBytes;
     private @Nullable RuntimeException rejection;
+    private @Nullable Pass pass;
 
     Upload(HttpRequest head, Budget.Share share) {
         this.head = head;
@@ -33,6 +36,15 @@ final class Upload {
 
     HttpRequest head() {
         return head;
+    }
+
+    void identifiedAs(Pass holder) {
+        pass = holder;
+    }
+
+    /** Of a request that was not turned away. */
+    Pass pass() {
+        return Objects.requireNonNull(pass);
     }
 
     long receivedBytes() {

@@ -7,6 +7,8 @@ info:
     JSON is read strictly: an unknown or repeated field is a 400. Any route takes the query parameter
     timeoutMillis (default 5000), and the header Kestrel-History, which pins the history that answers name
     in the same header.
+# A node started with --tokens answers 401 without a good one, and 403 if it grants too little. Both bodies are Invalid.
+security: [{}, {token: []}]
 paths:
   /v1/append:
     post:
@@ -203,6 +205,8 @@ paths:
       responses:
         "200": {description: This document.}
 components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
   responses:
     Failure:
       description: >
@@ -306,7 +310,7 @@ components:
         missed: {$ref: "#/components/schemas/Matches"}
         retryAfterMillis: {type: integer, description: "refused: when to try again."}
         key: {type: string, description: "unknown: the key to send again."}
-        kind: {enum: [malformed, too_large, key_reused, beyond_head, other_history]}
+        kind: {enum: [malformed, too_large, key_reused, beyond_head, other_history, unauthenticated, forbidden]}
         field: {type: string, description: "invalid: the field to fix."}
     Status:
       type: object

@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench;
 
+import io.grpc.ChannelCredentials;
+import io.kestrel.client.Credentials;
 import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.cluster.JvmFlags;
 import java.nio.file.Path;
@@ -20,6 +22,8 @@ import java.util.stream.Stream;
  * @param connect the gRPC addresses of a running cluster; if empty, the run starts its own
  * @param jvmFlags for each node that the run starts, after the usual ones
  * @param nodeArguments for each {@code kestrel node} that the run starts, after the usual ones
+ * @param secure whether the nodes that the run starts use TLS and tokens
+ * @param credentials for the cluster at {@code connect}
  */
 public record BenchOptions(
         long seed,
@@ -31,7 +35,9 @@ public record BenchOptions(
         Path dir,
         List<String> connect,
         List<String> jvmFlags,
-        List<String> nodeArguments) {
+        List<String> nodeArguments,
+        boolean secure,
+        ChannelCredentials credentials) {
     /** Below this, nodes get small heaps and start quickly. */
     private static final double LIGHT_SCALE = 0.01;
 
@@ -46,7 +52,9 @@ public record BenchOptions(
                 dir,
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                false,
+                Credentials.none());
     }
 
     /** The on-sale that these options ask for, before {@link OnSalePlan#lasting} fits it to a length. */

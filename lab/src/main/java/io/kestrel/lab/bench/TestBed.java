@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench;
 
+import io.grpc.ChannelCredentials;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.audit.Ledger;
@@ -34,15 +35,22 @@ public final class TestBed implements AutoCloseable {
     private final ClientRuntime runtime;
     private final @Nullable LocalCluster cluster;
     private final List<String> addresses;
+    private final ChannelCredentials credentials;
     private final Timeline timeline;
     private final ProcessUse processes;
     private final KestrelClient observer;
     private final Ledger ledger;
     private @Nullable Run owner;
 
-    private TestBed(@Nullable LocalCluster cluster, List<String> addresses, Timeline timeline, double scale) {
+    private TestBed(
+            @Nullable LocalCluster cluster,
+            List<String> addresses,
+            ChannelCredentials credentials,
+            Timeline timeline,
+            double scale) {
         this.cluster = cluster;
         this.addresses = addresses;
+        this.credentials = credentials;
         this.timeline = timeline;
         int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 8);
         runtime = ClientRuntime.start(
@@ -55,14 +63,14 @@ public final class TestBed implements AutoCloseable {
 
     /** On a cluster that the caller started, and will stop. */
     public static TestBed on(LocalCluster cluster, Timeline timeline, double scale) {
-        return new TestBed(cluster, cluster.grpcAddresses(), timeline, scale);
+        return new TestBed(cluster, cluster.grpcAddresses(), cluster.credentials(), timeline, scale);
     }
 
     /** On the cluster that the run is to connect to, or else on a new one that {@link #close} deletes. */
     public static TestBed open(Run run, String title) {
         BenchOptions options = run.options();
         if (options.connect().isEmpty()) return start(run, title, spec -> spec, NodeSpec::grpc);
-        return new TestBed(null, options.connect(), run.newTimeline(title), options.scale());
+        return new TestBed(null, options.connect(), options.credentials(), run.newTimeline(title), options.scale());
     }
 
     /** On a new cluster, whose nodes the clients reach at {@code clientAddress}. */
@@ -72,6 +80,7 @@ public final class TestBed implements AutoCloseable {
         run.say("Starting " + options.nodes() + " nodes for " + title);
         LocalCluster cluster = LocalCluster.start(ClusterOptions.in(run.newFolder("cluster"))
                 .nodes(options.nodes())
+                .secure(options.secure())
                 .customise(spec -> spec.withJvmFlags(options.nodeJvmFlags())
                         .plusArguments(options.nodeArguments().toArray(String[]::new)))
                 .customise(customiser));
@@ -80,7 +89,7 @@ public final class TestBed implements AutoCloseable {
                     .map(LocalNode::spec)
                     .map(clientAddress)
                     .toList();
-            var bed = new TestBed(cluster, addresses, run.newTimeline(title), options.scale());
+            var bed = new TestBed(cluster, addresses, cluster.credentials(), run.newTimeline(title), options.scale());
             bed.owner = run;
             return bed;
         } catch (RuntimeException e) {
@@ -116,6 +125,7 @@ public final class TestBed implements AutoCloseable {
     /** With connections of its own. The caller closes it. */
     public KestrelClient newClient(Duration deadline) {
         return KestrelClient.builder(addresses)
+                .credentials(credentials)
                 .runtime(runtime)
                 .timeout(deadline)
                 .build();
@@ -123,6 +133,10 @@ public final class TestBed implements AutoCloseable {
 
     public List<String> addresses() {
         return addresses;
+    }
+
+    public ChannelCredentials credentials() {
+        return credentials;
     }
 
     /** Of any one node. */
@@ -134,7 +148,7 @@ public final class TestBed implements AutoCloseable {
     public List<String> audit(Rules rules) {
         timeline.endPlots();
         List<NodeCopy> copies = nodesToAudit().stream()
-                .map(address -> new NodeCopy(runtime, address))
+                .map(address -> new NodeCopy(runtime, address, credentials))
                 .toList();
         var audit = new LogAudit(ledger, copies, new TicketRules(rules));
         timeline.rate(Chart.RATE, "events audited", audit::eventsRead);

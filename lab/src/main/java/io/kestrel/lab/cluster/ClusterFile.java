@@ -2,6 +2,7 @@ package io.kestrel.lab.cluster;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.lab.secrets.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.Optional;
  */
 public record ClusterFile(String cluster, boolean founded, String voters, List<Node> nodes) {
     public static final String NAME = "cluster.json";
+    static final String SECRETS = "secrets";
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -41,6 +43,12 @@ public record ClusterFile(String cluster, boolean founded, String voters, List<N
         } catch (IOException e) {
             throw new ClusterException(file + " does not describe a cluster. Restore it, or choose another folder.", e);
         }
+    }
+
+    /** Where the cluster in {@code dir} keeps its certificates and tokens, if it is a secure one. */
+    public Optional<Secrets> secretsIn(Path dir) {
+        boolean secure = nodes.stream().anyMatch(node -> node.command().contains("--tls"));
+        return secure ? Optional.of(new Secrets(dir.resolve(SECRETS))) : Optional.empty();
     }
 
     void writeTo(Path dir) {

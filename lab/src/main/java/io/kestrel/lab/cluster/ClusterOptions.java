@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
  * @param basePort node i, from 0, gets this plus 3i for gRPC, then HTTP, then its peers; 0 picks free ports
  * @param jvmFlags the flags of each voter, given the number of voters
  * @param detached whether the nodes outlive this process
+ * @param secure whether they use TLS and tokens. A cluster that has once done so always does.
  * @param customiser called once for each node, added ones included, before it first starts
  */
 public record ClusterOptions(
@@ -20,38 +21,52 @@ public record ClusterOptions(
         int basePort,
         IntFunction<List<String>> jvmFlags,
         boolean detached,
+        boolean secure,
         UnaryOperator<NodeSpec> customiser) {
 
     /** Three voters, sized for speed, on free ports. */
     public static ClusterOptions in(Path dir) {
-        return new ClusterOptions(dir.toAbsolutePath().normalize(), 3, 0, 0, JvmFlags::forSpeed, false, spec -> spec);
+        return new ClusterOptions(
+                dir.toAbsolutePath().normalize(), 3, 0, 0, JvmFlags::forSpeed, false, false, spec -> spec);
     }
 
     public ClusterOptions nodes(int count) {
-        return new ClusterOptions(dir, count, replicas, basePort, jvmFlags, detached, customiser);
+        return new ClusterOptions(dir, count, replicas, basePort, jvmFlags, detached, secure, customiser);
     }
 
     /** Read replicas, besides the voters. They are small nodes. */
     public ClusterOptions replicas(int count) {
-        return new ClusterOptions(dir, nodes, count, basePort, jvmFlags, detached, customiser);
+        return new ClusterOptions(dir, nodes, count, basePort, jvmFlags, detached, secure, customiser);
     }
 
     public ClusterOptions basePort(int port) {
-        return new ClusterOptions(dir, nodes, replicas, port, jvmFlags, detached, customiser);
+        return new ClusterOptions(dir, nodes, replicas, port, jvmFlags, detached, secure, customiser);
     }
 
     /** See {@link JvmFlags#light}. */
     public ClusterOptions light() {
-        return new ClusterOptions(dir, nodes, replicas, basePort, count -> JvmFlags.light(), detached, customiser);
+        return new ClusterOptions(
+                dir, nodes, replicas, basePort, count -> JvmFlags.light(), detached, secure, customiser);
     }
 
     public ClusterOptions detached(boolean outliveThisProcess) {
-        return new ClusterOptions(dir, nodes, replicas, basePort, jvmFlags, outliveThisProcess, customiser);
+        return new ClusterOptions(dir, nodes, replicas, basePort, jvmFlags, outliveThisProcess, secure, customiser);
+    }
+
+    public ClusterOptions secure(boolean tlsAndTokens) {
+        return new ClusterOptions(dir, nodes, replicas, basePort, jvmFlags, detached, tlsAndTokens, customiser);
     }
 
     /** Applied after any earlier customiser. */
     public ClusterOptions customise(UnaryOperator<NodeSpec> change) {
         return new ClusterOptions(
-                dir, nodes, replicas, basePort, jvmFlags, detached, spec -> change.apply(customiser.apply(spec)));
+                dir,
+                nodes,
+                replicas,
+                basePort,
+                jvmFlags,
+                detached,
+                secure,
+                spec -> change.apply(customiser.apply(spec)));
     }
 }

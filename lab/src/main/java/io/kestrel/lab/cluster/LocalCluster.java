@@ -1,5 +1,9 @@
 package io.kestrel.lab.cluster;
 
+import io.grpc.ChannelCredentials;
+import io.kestrel.client.Credentials;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.lab.secrets.Secrets;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Node processes on this machine, on this process's class path. Unless detached, they end when this process does,
@@ -23,6 +28,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
 
     private final ClusterOptions options;
+    private final @Nullable Secrets secrets;
     private final String name;
     private final String foundingVoters;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
@@ -32,6 +38,9 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(ClusterOptions options) {
         this.options = options;
         Optional<ClusterFile> earlier = ClusterFile.readFrom(options.dir());
+        secrets = options.secure()
+                ? Secrets.openOrCreate(options.dir().resolve(ClusterFile.SECRETS))
+                : earlier.flatMap(file -> file.secretsIn(options.dir())).orElse(null);
         if (earlier.isPresent()) {
             ClusterFile file = earlier.get();
             for (ClusterFile.Node node : file.nodes()) {
@@ -78,6 +87,16 @@ public final class LocalCluster implements AutoCloseable {
 
     public String name() {
         return name;
+    }
+
+    /** Empty unless the cluster is a secure one. */
+    public Optional<Secrets> secrets() {
+        return Optional.ofNullable(secrets);
+    }
+
+    /** What a client needs in order to do anything here. */
+    public ChannelCredentials credentials() {
+        return secrets == null ? Credentials.none() : secrets.credentials(Grant.ADMIN);
     }
 
     public List<LocalNode> nodes() {

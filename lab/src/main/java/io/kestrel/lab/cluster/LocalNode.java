@@ -1,5 +1,6 @@
 package io.kestrel.lab.cluster;
 
+import io.kestrel.lab.secrets.Secrets;
 import io.kestrel.model.NodeStatus;
 import java.io.File;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -36,7 +39,7 @@ public final class LocalNode {
         this.spec = spec;
         this.logDir = cluster.dir().resolve("logs");
         this.logFile = logDir.resolve(spec.id() + ".log");
-        this.http = new NodeHttp(spec.http());
+        this.http = new NodeHttp(spec.http(), cluster.secrets().orElse(null));
     }
 
     public String id() {
@@ -61,7 +64,14 @@ public final class LocalNode {
     }
 
     public List<String> command() {
-        return spec.command(cluster.name(), cluster.foundingVoters());
+        NodeSpec locked = cluster.secrets()
+                .map(secrets -> spec.plusArguments(
+                        "--tls",
+                        secrets.folderOf(id()).toString(),
+                        "--tokens",
+                        secrets.tokens().path().toString()))
+                .orElse(spec);
+        return locked.command(cluster.name(), cluster.foundingVoters());
     }
 
     /** Of its latest process; 0 before the first. */
@@ -201,8 +211,17 @@ public final class LocalNode {
         throw new ClusterException(id() + " stopped with exit code " + current.exitValue() + ". " + endOfOutput());
     }
 
+    private void issueCertificate(Secrets secrets) {
+        if (Files.exists(secrets.folderOf(id()))) return;
+        Set<String> hosts = new TreeSet<>(List.of("localhost", "127.0.0.1"));
+        for (String address : List.of(spec.grpc(), spec.http()))
+            hosts.add(address.substring(0, address.lastIndexOf(':')));
+        secrets.issue(cluster.name(), id(), hosts, Secrets.USUAL_LIFE);
+    }
+
     synchronized void spawn() {
         if (isAlive()) throw new IllegalStateException(id() + " is running already");
+        cluster.secrets().ifPresent(this::issueCertificate);
         List<String> command = new ArrayList<>(cluster.detached() ? detachingPrefix() : List.of());
         command.addAll(command());
         try {

@@ -3,6 +3,8 @@ package io.kestrel.lab.cluster;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.lab.secrets.Secrets;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -18,18 +20,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Plain calls to one node's HTTP port, with no retries and no redirection. */
 public final class NodeHttp {
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final HttpClient CLIENT = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build();
+    private static final HttpClient PLAIN = newClient().build();
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
-    private final String address;
+    private final String base;
+    private final HttpClient client;
+    private final @Nullable String token;
 
     public record Answer(int code, String body) {
         public JsonNode json() {
@@ -42,7 +44,16 @@ public final class NodeHttp {
     }
 
     public NodeHttp(String address) {
-        this.address = address;
+        this(address, null);
+    }
+
+    /** With secrets, it uses TLS and their admin's token. */
+    public NodeHttp(String address, @Nullable Secrets secrets) {
+        base = (secrets == null ? "http://" : "https://") + address;
+        client = secrets == null
+                ? PLAIN
+                : newClient().sslContext(secrets.trust()).build();
+        token = secrets == null ? null : secrets.secret(Grant.ADMIN);
     }
 
     public Answer post(String path, String json) throws IOException {
@@ -63,12 +74,17 @@ public final class NodeHttp {
     }
 
     private HttpRequest.Builder request(String path) {
-        return HttpRequest.newBuilder(URI.create("http://" + address + path));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path));
+        return token == null ? request : request.header("Authorization", "Bearer " + token);
     }
 
-    private static Answer send(HttpRequest.Builder request) throws IOException {
+    private static HttpClient.Builder newClient() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+    }
+
+    private Answer send(HttpRequest.Builder request) throws IOException {
         try {
-            HttpResponse<String> response = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+            HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
             return new Answer(response.statusCode(), response.body());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

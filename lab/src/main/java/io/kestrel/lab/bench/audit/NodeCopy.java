@@ -1,6 +1,8 @@
 package io.kestrel.lab.bench.audit;
 
+import io.grpc.ChannelCredentials;
 import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.Credentials;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Position;
@@ -28,8 +30,14 @@ public final class NodeCopy implements LogCopy {
 
     private final String address;
     private final ClientRuntime runtime;
+    private final ChannelCredentials credentials;
 
     public NodeCopy(ClientRuntime runtime, String address) {
+        this(runtime, address, Credentials.none());
+    }
+
+    public NodeCopy(ClientRuntime runtime, String address, ChannelCredentials credentials) {
+        this.credentials = credentials;
         this.address = address;
         this.runtime = runtime;
     }
@@ -41,7 +49,7 @@ public final class NodeCopy implements LogCopy {
 
     @Override
     public long head() {
-        try (NodeHandle node = NodeHandle.open(runtime, address)) {
+        try (NodeHandle node = NodeHandle.open(runtime, address, credentials)) {
             return answerTo(node, HEAD, node.read(HEAD, TIMEOUT)).head().value();
         }
     }
@@ -49,7 +57,7 @@ public final class NodeCopy implements LogCopy {
     /** On a connection of its own, so that several reads are decoded on several threads. */
     @Override
     public void read(long after, long through, Consumer<StoredEvent> reader) {
-        try (NodeHandle node = NodeHandle.open(runtime, address)) {
+        try (NodeHandle node = NodeHandle.open(runtime, address, credentials)) {
             read(node, after, through, reader);
         }
     }

@@ -32,6 +32,7 @@ final class Subscribers implements AutoCloseable {
         for (int i = 0; i < plan.readers(); i++) {
             subscribe(
                     KestrelClient.builder(bed.addresses())
+                            .credentials(bed.credentials())
                             .runtime(readersThreads)
                             .build(),
                     null);

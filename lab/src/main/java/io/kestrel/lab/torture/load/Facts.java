@@ -99,7 +99,7 @@ final class Facts {
         return switch (kind) {
             case KEY_REUSED -> Answer.Reason.KEY_REUSED;
             case BEYOND_HEAD -> Answer.Reason.BEYOND_HEAD;
-            case MALFORMED, TOO_LARGE, OTHER_HISTORY -> Answer.Reason.OTHER;
+            case MALFORMED, TOO_LARGE, OTHER_HISTORY, UNAUTHENTICATED, FORBIDDEN -> Answer.Reason.OTHER;
         };
     }
 

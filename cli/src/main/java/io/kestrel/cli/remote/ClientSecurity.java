@@ -1,0 +1,68 @@
+package io.kestrel.cli.remote;
+
+import io.grpc.ChannelCredentials;
+import io.kestrel.cli.Address;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.client.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a command shows to a locked cluster. There is no option for the token itself, which 'ps' would reveal. */
+public final class ClientSecurity {
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            defaultValue = "${env:KESTREL_CA}",
+            description = "Use TLS, and trust this certificate authority. Default: $KESTREL_CA.")
+    @Nullable
+    Path authority;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:KESTREL_TOKEN_FILE}",
+            description = "Holds the token to show. Default: $KESTREL_TOKEN_FILE, else the token in $KESTREL_TOKEN.")
+    @Nullable
+    Path tokenFile;
+
+    public ChannelCredentials credentials(List<String> addresses) {
+        return credentials(addresses, null, null);
+    }
+
+    /** The usual files count only where no option or variable says otherwise. */
+    ChannelCredentials credentials(
+            List<String> addresses, @Nullable Path usualAuthority, @Nullable Path usualTokenFile) {
+        Path trusted = authority != null ? authority : usualAuthority;
+        if (trusted != null && !read(trusted, "--ca").contains("BEGIN CERTIFICATE")) {
+            throw CommandFailure.invalid(trusted + " holds no certificate. Give --ca the cluster's ca.pem.");
+        }
+        ChannelCredentials transport = trusted == null ? Credentials.none() : Credentials.tls(trusted);
+        String token = token(usualTokenFile);
+        if (token == null) return transport;
+        if (trusted == null && !addresses.stream().map(Address::parse).allMatch(Address::isLoopback)) {
+            throw CommandFailure.invalid(
+                    "The token would cross the network in the clear. Give the cluster's ca.pem with --ca.");
+        }
+        return Credentials.withToken(transport, () -> token);
+    }
+
+    private @Nullable String token(@Nullable Path usualFile) {
+        if (tokenFile != null) return read(tokenFile, "--token-file");
+        String fromEnvironment = System.getenv("KESTREL_TOKEN");
+        return fromEnvironment != null || usualFile == null ? fromEnvironment : read(usualFile, "--token-file");
+    }
+
+    /** The name is not repeated, since someone may have given the secret instead. */
+    private static String read(Path file, String option) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw CommandFailure.invalid(
+                    "Cannot read the file for " + option + " (" + e.getClass().getSimpleName() + ").");
+        }
+    }
+}

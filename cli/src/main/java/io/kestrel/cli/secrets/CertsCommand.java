@@ -1,0 +1,89 @@
+package io.kestrel.cli.secrets;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.Output;
+import io.kestrel.cli.Table;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.lab.secrets.Secrets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "certs",
+        sortOptions = false,
+        description = {
+            "Make the certificates and first tokens of a cluster.",
+            "Run again on the same folder, it keeps the authority and the tokens, and adds or renews the nodes that are named."
+        },
+        footer = """
+
+        Example:
+          kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example""")
+@SuppressWarnings("NullAway.Init")
+public final class CertsCommand implements Runnable {
+    private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+    private static final String HOST = "[A-Za-z0-9*][A-Za-z0-9.-]*|\\[[0-9A-Fa-f:.]+]";
+
+    @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "As given to 'kestrel node'.")
+    String cluster;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Default: ${DEFAULT-VALUE}.")
+    Path out = Path.of("secrets");
+
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            description = "How long the nodes' certificates last. Default: ${DEFAULT-VALUE}.")
+    int days = (int) Secrets.USUAL_LIFE.toDays();
+
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "ID=HOST[,HOST]",
+            description = "Each node, and every name or address by which clients reach it.")
+    Map<String, String> nodes;
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public void run() {
+        require(cluster, NAME, "a cluster's name");
+        if (days < 1) throw CommandFailure.invalid("--days must be 1 or more.");
+        nodes.forEach((id, hosts) -> {
+            require(id, NAME, "a node's id");
+            for (String host : hosts.split(",", -1)) require(host, HOST, "a host name or address, without a port");
+        });
+
+        Secrets secrets = Secrets.openOrCreate(out);
+        nodes.forEach((id, hosts) -> secrets.issue(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
+        output.result(
+                () -> describe(secrets),
+                () -> JsonNodeFactory.instance
+                        .objectNode()
+                        .put("dir", out.toString())
+                        .put("authority", secrets.authority().toString())
+                        .put("tokens", secrets.tokens().path().toString()));
+    }
+
+    private String describe(Secrets secrets) {
+        var table = new Table("FILE", "GIVE IT TO");
+        for (String id : nodes.keySet()) table.add(secrets.folderOf(id), id + " alone, as --tls");
+        table.add(secrets.tokens().path(), "every node, as --tokens");
+        table.add(secrets.authority(), "every client, as --ca");
+        for (Grant grant : Grant.values())
+            table.add(secrets.secretFile(grant), "clients with the right to " + grant + ", as --token-file");
+        table.add(out.resolve("ca.key"), "nobody: whoever has it can join the cluster");
+        return table.toString();
+    }
+
+    private static void require(String text, String pattern, String what) {
+        if (!text.matches(pattern)) throw CommandFailure.invalid("'" + text + "' is not " + what + ".");
+    }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.cli.process;
+
+import io.grpc.ChannelCredentials;
+import io.kestrel.client.Credentials;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.secrets.Secrets;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A scenario on nodes with TLS and tokens. */
+abstract class SecureProcessTest extends RealProcessTest {
+    private @Nullable HttpClient https;
+
+    final void startSecure(int nodes) {
+        start(options(nodes).secure(true));
+    }
+
+    final Secrets secrets() {
+        return cluster.secrets().orElseThrow();
+    }
+
+    final LocalNode first() {
+        return cluster.nodes().getFirst();
+    }
+
+    final ChannelCredentials showing(@Nullable String token) {
+        ChannelCredentials tls = Credentials.tls(secrets().authority());
+        return token == null ? tls : Credentials.withToken(tls, () -> token);
+    }
+
+    final KestrelClient clientWith(Supplier<String> token) {
+        return closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+                .tls(secrets().authority())
+                .token(token)
+                .timeout(PATIENCE)
+                .build());
+    }
+
+    /** @param route such as {@code GET /v1/status} */
+    final <T> HttpResponse<T> https(
+            String route, @Nullable String token, String body, HttpResponse.BodyHandler<T> handler) {
+        if (https == null) {
+            https = HttpClient.newBuilder()
+                    .sslContext(secrets().trust())
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .build();
+            closedAfterwards(https::shutdownNow);
+        }
+        String[] words = route.split(" ");
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create("https://" + first().spec().http() + words[1]))
+                .method(words[0], HttpRequest.BodyPublishers.ofString(body))
+                .timeout(PATIENCE);
+        if (token != null) request.header("Authorization", "Bearer " + token);
+        return https.sendAsync(request.build(), handler).join();
+    }
+
+    final int statusOf(String route, @Nullable String token) {
+        return https(route, token, "", HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+}

@@ -1,0 +1,10 @@
+package io.kestrel.gateway.access;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks that both doors share.
+ *
+ * @param tls null if clients connect in the clear
+ */
+public record Entrance(Lobby lobby, @Nullable ServerTls tls, Tokens tokens) {}

@@ -1,0 +1,40 @@
+package io.kestrel.gateway.access;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One token's standing. Every call made with the token shares it, so a change reaches open streams at once. */
+public final class Pass {
+    /** For where no token is asked for. */
+    public static final Pass ANYONE = new Pass(Grant.ADMIN);
+
+    private volatile @Nullable Grant grant;
+
+    Pass(Grant grant) {
+        this.grant = grant;
+    }
+
+    /** Costs one volatile read. */
+    public void require(Grant needed) {
+        Grant held = grant;
+        if (held == null) throw withdrawn();
+        if (held.compareTo(needed) >= 0) return;
+        throw new InvalidRequestException(new AppendResult.Invalid(
+                AppendResult.Invalid.Kind.FORBIDDEN,
+                "authorization",
+                "this token grants %s, and the call needs one that grants %s".formatted(held, needed)));
+    }
+
+    void change(@Nullable Grant newGrant) {
+        grant = newGrant;
+    }
+
+    /** Not final, since the client may hold the token's successor. If not, its next call is turned away for good. */
+    private static UnavailableException withdrawn() {
+        return new UnavailableException(
+                "this stream's token has been revoked; connect again with another", Duration.ZERO);
+    }
+}

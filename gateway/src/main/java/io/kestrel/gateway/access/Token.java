@@ -1,0 +1,54 @@
+package io.kestrel.gateway.access;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One line of a tokens file. A secret is 256 random bits, so a fast hash protects it as well as a slow one would.
+ *
+ * @param sha256 of the secret, in hex
+ */
+public record Token(String name, Grant grant, String sha256) {
+    public static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._@-]{0,62}";
+
+    private static final Pattern LINE =
+            Pattern.compile("(" + NAME_PATTERN + ")\\s+(read|append|admin)\\s+sha256:([0-9a-f]{64})");
+
+    /** The prefix lets a scanner find a secret that has been committed by mistake. */
+    public static String newSecret() {
+        byte[] random = new byte[32];
+        new SecureRandom().nextBytes(random);
+        return "kst_" + Base64.getUrlEncoder().withoutPadding().encodeToString(random);
+    }
+
+    public static Token of(String name, Grant grant, String secret) {
+        return new Token(name, grant, HexFormat.of().formatHex(hash(secret)));
+    }
+
+    public static Optional<Token> parse(String line) {
+        Matcher parts = LINE.matcher(line.strip());
+        if (!parts.matches()) return Optional.empty();
+        Grant grant = Grant.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
+        return Optional.of(new Token(parts.group(1), grant, parts.group(3)));
+    }
+
+    public String toLine() {
+        return name + " " + grant + " sha256:" + sha256;
+    }
+
+    static byte[] hash(String secret) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

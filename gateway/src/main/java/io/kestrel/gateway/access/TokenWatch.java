@@ -1,0 +1,110 @@
+package io.kestrel.gateway.access;
+
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's {@link Tokens} equal to its tokens file. */
+public final class TokenWatch implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenWatch.class);
+    private static final Duration INTERVAL = Duration.ofMillis(250);
+
+    private final Path file;
+    private final Tokens tokens = new Tokens();
+    private List<String> applied;
+    private @Nullable List<String> lastSeen;
+    private volatile boolean closed;
+
+    /** Bad lines are known by number only, since one may be a secret that was pasted by mistake. */
+    private record Parsed(List<Token> tokens, List<Integer> badLines) {
+        static Parsed from(List<String> lines) {
+            var parsed = new Parsed(new ArrayList<>(), new ArrayList<>());
+            for (int i = 0; i < lines.size(); i++) {
+                String line = lines.get(i).strip();
+                if (line.isEmpty() || line.startsWith("#")) continue;
+                int number = i + 1;
+                Token.parse(line).ifPresentOrElse(parsed.tokens::add, () -> parsed.badLines.add(number));
+            }
+            return parsed;
+        }
+    }
+
+    /** Reads the file, but does not watch it until {@link #start}. */
+    public TokenWatch(Path file) {
+        this.file = file;
+        try {
+            applied = read();
+        } catch (IOException e) {
+            throw new StartupException(
+                    "Cannot read the tokens in %s (%s). Correct --tokens, or make the file with 'kestrel token add'."
+                            .formatted(file, e),
+                    e);
+        }
+        lastSeen = applied;
+        Parsed parsed = Parsed.from(applied);
+        if (!parsed.badLines.isEmpty()) throw new StartupException(complaintAbout(parsed));
+        tokens.replace(parsed.tokens);
+    }
+
+    public Tokens tokens() {
+        return tokens;
+    }
+
+    public TokenWatch start() {
+        Thread.ofPlatform().daemon().name("kestrel-tokens").start(() -> {
+            while (!closed) {
+                LockSupport.parkNanos(INTERVAL.toNanos());
+                look();
+            }
+        });
+        return this;
+    }
+
+    /** A change counts once it has been seen twice, so that a file caught half written revokes nothing. */
+    void look() {
+        List<String> before = lastSeen;
+        try {
+            lastSeen = read();
+        } catch (IOException e) {
+            lastSeen = null;
+            if (before != null)
+                LOG.warn("Cannot read {} ({}). Its last tokens stay in force until it is back.", file, e.toString());
+            return;
+        }
+        if (!lastSeen.equals(before) || lastSeen.equals(applied)) return;
+
+        // The good lines apply even beside bad ones: a slip of the keyboard must not keep a revoked token alive.
+        applied = lastSeen;
+        Parsed parsed = Parsed.from(applied);
+        tokens.replace(parsed.tokens);
+        if (!parsed.badLines.isEmpty()) LOG.warn("{} They grant nothing.", complaintAbout(parsed));
+        LOG.info(
+                "The tokens have changed, and are now {}.",
+                parsed.tokens.stream()
+                        .map(token -> token.name() + " (" + token.grant() + ")")
+                        .toList());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private List<String> read() throws IOException {
+        return Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+    }
+
+    private String complaintAbout(Parsed parsed) {
+        return "In %s, lines %s are not 'NAME read|append|admin sha256:HASH'. Remove them, and use 'kestrel token add'."
+                .formatted(file, parsed.badLines);
+    }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.gateway.access;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.InvalidRequestException;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The tokens that a node accepts now. */
+public final class Tokens {
+    private static final String SCHEME = "Bearer ";
+    private static final Tokens NOT_ASKED_FOR = new Tokens();
+
+    private record Entry(byte[] hash, Pass pass) {}
+
+    private Map<String, Pass> passesByHash = Map.of();
+    private volatile List<Entry> entries = List.of();
+
+    Tokens() {}
+
+    /** Lets anyone do anything. */
+    public static Tokens notAskedFor() {
+        return NOT_ASKED_FOR;
+    }
+
+    /** Takes an Authorization header. No message ever quotes it. */
+    public Pass identify(@Nullable String authorization) {
+        if (equals(NOT_ASKED_FOR)) return Pass.ANYONE;
+        if (authorization == null) throw unauthenticated("is missing; send 'Authorization: Bearer TOKEN'");
+        byte[] hash = Token.hash(secretIn(authorization));
+        Pass found = null;
+        // No early exit, so that the time taken says nothing about any hash.
+        for (Entry entry : entries) {
+            if (MessageDigest.isEqual(entry.hash, hash)) found = entry.pass;
+        }
+        if (found == null) throw unauthenticated("holds no token that this node knows; ask its operator for one");
+        return found;
+    }
+
+    /** Of two lines with one secret, the lesser grant counts. */
+    synchronized void replace(List<Token> tokens) {
+        Map<String, Grant> grants = new HashMap<>();
+        for (Token token : tokens) grants.merge(token.sha256(), token.grant(), (a, b) -> a.compareTo(b) < 0 ? a : b);
+
+        Map<String, Pass> earlier = passesByHash;
+        Map<String, Pass> passes = new HashMap<>();
+        earlier.forEach((hash, pass) -> pass.change(grants.get(hash)));
+        grants.forEach((hash, grant) -> passes.put(hash, earlier.getOrDefault(hash, new Pass(grant))));
+        passesByHash = passes;
+        entries = passes.entrySet().stream()
+                .map(pass -> new Entry(HexFormat.of().parseHex(pass.getKey()), pass.getValue()))
+                .toList();
+    }
+
+    private static String secretIn(String authorization) {
+        if (!authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
+            throw unauthenticated("must be 'Bearer TOKEN'");
+        return authorization.substring(SCHEME.length()).strip();
+    }
+
+    private static InvalidRequestException unauthenticated(String message) {
+        return new InvalidRequestException(
+                new AppendResult.Invalid(AppendResult.Invalid.Kind.UNAUTHENTICATED, "authorization", message));
+    }
+}
