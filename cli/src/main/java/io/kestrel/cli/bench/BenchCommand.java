@@ -8,10 +8,16 @@ import io.kestrel.lab.bench.onsale.FailoverScenario;
 import io.kestrel.lab.bench.onsale.Fault;
 import io.kestrel.lab.bench.onsale.OnSaleScenario;
 import io.kestrel.lab.bench.peers.*;
+import io.kestrel.lab.bench.scale.CatchUpScenario;
+import io.kestrel.lab.bench.scale.HistoryScenario;
 import io.kestrel.lab.bench.spread.SpreadScenario;
 import io.kestrel.lab.bench.storm.Manner;
 import io.kestrel.lab.bench.storm.StormScenario;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -102,5 +108,45 @@ public final class BenchCommand {
                     int times) {
         if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
         return runner.run(new FailoverScenario(faults, times));
+    }
+
+    @Command(description = "The on-sale on logs of 1, 10 and 100 million events, with cold caches.")
+    int history(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--events",
+                            split = ",",
+                            paramLabel = "N",
+                            description = "The lengths of the logs. Default: those three, scaled.")
+                    @Nullable
+                    List<Long> sizes,
+            @Option(
+                            names = "--memory-mib",
+                            paramLabel = "MIB",
+                            defaultValue = "4096",
+                            description = "Each node's memory, of which half is heap. Default: 4096.")
+                    int memoryMib,
+            @Option(
+                            names = "--cgroup",
+                            paramLabel = "DIR",
+                            description = "A control group below which that cap can be set, page cache included.")
+                    @Nullable
+                    Path cgroup) {
+        if (sizes != null && Collections.min(sizes) < 1) throw CommandFailure.invalid("--events must be 1 or more.");
+        if (memoryMib < 256) throw CommandFailure.invalid("--memory-mib must be 256 or more.");
+        return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib));
+    }
+
+    @Command(description = "The on-sale while a voter returns 20 million events behind.")
+    int catchup(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--behind",
+                            paramLabel = "EVENTS",
+                            description = "Beyond 20 million they are small ones. Default: 20 million, scaled.")
+                    @Nullable
+                    Long behind) {
+        if (behind != null && behind < 1) throw CommandFailure.invalid("--behind must be 1 or more.");
+        return runner.run(new CatchUpScenario(behind == null ? OptionalLong.empty() : OptionalLong.of(behind)));
     }
 }

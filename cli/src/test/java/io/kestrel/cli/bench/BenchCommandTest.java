@@ -61,6 +61,28 @@ class BenchCommandTest {
                 .isGreaterThan(100);
     }
 
+    @Test
+    void historySellsOnALogThatWasWrittenBeforehand() throws IOException {
+        JsonNode result =
+                bench("history --scale 0.002 --nodes 1 --events 20000 --memory-mib 512 --warm-up 1 --seconds 1");
+
+        assertThat(result.get("events").asLong()).isBetween(20_000L, 21_000L);
+        assertThat(List.of("slowdown", "restartSeconds", "indexBytesPerEvent"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+        assertThat(result.get("notes").toString()).contains("--cgroup");
+    }
+
+    @Test
+    void catchUpReadsFromTheReturningVoterThroughout() throws IOException {
+        JsonNode result = bench("catchup --scale 0.002 --warm-up 1 --seconds 1");
+
+        assertThat(result.get("behind").asLong()).isGreaterThan(40_000);
+        assertThat(result.get("readsOfReturningNode"))
+                .allSatisfy(reads -> assertThat(reads.asLong()).isPositive());
+        assertThat(List.of("catchUpEventsPerSecond", "slowdown", "longestGapMs"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"storm", "storm-plain", "storm-plain --naive"})
     void aStormSellsExactlyTheCodesUses(String scenario) throws IOException {

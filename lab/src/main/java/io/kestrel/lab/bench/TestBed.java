@@ -41,6 +41,7 @@ public final class TestBed implements AutoCloseable {
     private final KestrelClient observer;
     private final Ledger ledger;
     private @Nullable Run owner;
+    private boolean continuesPast;
 
     private TestBed(
             @Nullable LocalCluster cluster,
@@ -78,12 +79,7 @@ public final class TestBed implements AutoCloseable {
             Run run, String title, UnaryOperator<NodeSpec> customiser, Function<NodeSpec, String> clientAddress) {
         BenchOptions options = run.options();
         run.say("Starting " + options.nodes() + " nodes for " + title);
-        LocalCluster cluster = LocalCluster.start(ClusterOptions.in(run.newFolder("cluster"))
-                .nodes(options.nodes())
-                .secure(options.secure())
-                .customise(spec -> spec.withJvmFlags(options.nodeJvmFlags())
-                        .plusArguments(options.nodeArguments().toArray(String[]::new)))
-                .customise(customiser));
+        LocalCluster cluster = LocalCluster.start(clusterOptions(run).customise(customiser));
         try {
             List<String> addresses = cluster.nodes().stream()
                     .map(LocalNode::spec)
@@ -96,6 +92,24 @@ public final class TestBed implements AutoCloseable {
             cluster.close();
             throw e;
         }
+    }
+
+    /** On a running cluster that {@link #close} deletes, whose log is the past of this run's own seats and fans. */
+    public static TestBed withPast(Run run, LocalCluster cluster, String title) {
+        TestBed bed = on(cluster, run.newTimeline(title), run.options().scale());
+        bed.owner = run;
+        bed.continuesPast = true;
+        return bed;
+    }
+
+    /** The cluster that the run asks for, in a new folder. */
+    public static ClusterOptions clusterOptions(Run run) {
+        BenchOptions options = run.options();
+        return ClusterOptions.in(run.newFolder("cluster"))
+                .nodes(options.nodes())
+                .secure(options.secure())
+                .customise(spec -> spec.withJvmFlags(options.nodeJvmFlags())
+                        .plusArguments(options.nodeArguments().toArray(String[]::new)));
     }
 
     public LocalCluster cluster() {
@@ -119,7 +133,7 @@ public final class TestBed implements AutoCloseable {
     /** Keeps this run's seats, fans and codes apart from those of earlier runs on the same log. */
     public String idPrefix() {
         long start = ledger.start().value();
-        return start == 0 ? "" : Long.toString(start, Character.MAX_RADIX) + ".";
+        return start == 0 || continuesPast ? "" : Long.toString(start, Character.MAX_RADIX) + ".";
     }
 
     /** With connections of its own. The caller closes it. */

@@ -21,6 +21,16 @@ public final class Folders {
         }
     }
 
+    public static long bytes(Path folder) {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            long bytes = 0;
+            for (Path file : paths.filter(Files::isRegularFile).toList()) bytes += Files.size(file);
+            return bytes;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Makes {@code to} an exact copy, whatever it held. */
     public static void copy(Path from, Path to) {
         delete(to);

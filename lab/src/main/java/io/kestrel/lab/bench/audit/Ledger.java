@@ -87,7 +87,7 @@ public final class Ledger {
         return doubts.values().stream().map(Doubt::append).distinct().toList();
     }
 
-    long highestAcknowledged() {
+    public long highestAcknowledged() {
         return highest.get();
     }
 

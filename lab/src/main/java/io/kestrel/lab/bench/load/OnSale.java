@@ -92,6 +92,16 @@ public final class OnSale implements AutoCloseable {
         return measure(() -> Pacer.sleep(time));
     }
 
+    /** Half way, the crowd arrives within a second. */
+    public Phase measureWithHotShow(Duration time) {
+        return measure(() -> {
+            long end = System.nanoTime() + time.toNanos();
+            Pacer.sleep(time.dividedBy(2));
+            openHotShow(Duration.ofSeconds(1));
+            Pacer.sleepUntil(end);
+        });
+    }
+
     /** The phase lasts as long as {@code course} runs. */
     public Phase measure(Runnable course) {
         meter.endPhase();

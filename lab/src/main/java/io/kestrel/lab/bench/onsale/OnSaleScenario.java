@@ -10,7 +10,6 @@ import io.kestrel.lab.bench.floor.FloorScenario;
 import io.kestrel.lab.bench.load.Mix;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.load.OnSalePlan;
-import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
 import io.kestrel.lab.bench.report.Report;
@@ -26,7 +25,6 @@ import java.util.Objects;
 /** {@code bench onsale}: the main job. */
 public final class OnSaleScenario implements Scenario {
     private static final Duration LENGTH = Duration.ofSeconds(60);
-    private static final Duration CROWD_ARRIVES_WITHIN = Duration.ofSeconds(1);
     /** A slow disk must not make the targets as easy as it likes. */
     private static final double HIGHEST_FLOOR_MS = 8;
 
@@ -55,12 +53,7 @@ public final class OnSaleScenario implements Scenario {
                 OnSale sale = OnSale.start(bed, plan)) {
             sale.warmUp();
             long termBefore = bed.status().term();
-            Phase phase = sale.measure(() -> {
-                long end = System.nanoTime() + length.toNanos();
-                Pacer.sleep(length.dividedBy(2));
-                sale.openHotShow(CROWD_ARRIVES_WITHIN);
-                Pacer.sleepUntil(end);
-            });
+            Phase phase = sale.measureWithHotShow(length);
             sale.stop();
             NodeStatus status = bed.status();
             String leader = Objects.requireNonNullElse(status.leader(), "unknown");

@@ -1,0 +1,199 @@
+package io.kestrel.lab.bench.scale;
+
+import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Figures;
+import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.Scenario;
+import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.load.ApplicationServers;
+import io.kestrel.lab.bench.load.Mix;
+import io.kestrel.lab.bench.load.OnSale;
+import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.report.Report;
+import io.kestrel.lab.bench.report.Target;
+import io.kestrel.lab.cluster.ClusterException;
+import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.cluster.LocalCluster;
+import io.kestrel.lab.cluster.LocalNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** {@code bench history}: the same on-sale on logs of very different lengths, whose files are not in memory. */
+public final class HistoryScenario implements Scenario {
+    private static final List<Long> FULL_SIZES = List.of(1_000_000L, 10_000_000L, 100_000_000L);
+    private static final int PAST_DATA_BYTES = 16;
+    private static final Duration LENGTH = Duration.ofSeconds(30);
+    /** The longest that a new view is read for, and how long a new leader counts as new. */
+    private static final Duration EPISODE = Duration.ofSeconds(10);
+
+    private static final double MOST_SLOWDOWN = 1.5;
+    private static final double MOST_RESTART_SECONDS = 5;
+    private static final double MOST_INDEX_BYTES = 60;
+
+    private record Outcome(
+            long events,
+            double indexBytesPerEvent,
+            double dataMiB,
+            Phase sale,
+            Phase duringScan,
+            double scanEventsPerSecond,
+            double restartSeconds,
+            Phase newLeader) {
+        long unanswered() {
+            return sale.unanswered() + duringScan.unanswered() + newLeader.unanswered();
+        }
+    }
+
+    private final List<Long> sizes;
+    private final @Nullable Path cgroup;
+    private final long memoryMib;
+
+    /** @param sizes in events; if empty, the usual ones, scaled */
+    public HistoryScenario(List<Long> sizes, @Nullable Path cgroup, long memoryMib) {
+        this.sizes = sizes.stream().sorted().toList();
+        this.cgroup = cgroup;
+        this.memoryMib = memoryMib;
+    }
+
+    @Override
+    public String name() {
+        return "history";
+    }
+
+    @Override
+    public void run(Run run) {
+        BenchOptions options = run.options();
+        if (!options.connect().isEmpty())
+            throw new ClusterException("History needs a cluster of its own. Leave out --connect.");
+        Duration length = options.length().orElse(LENGTH);
+        Duration episode = Collections.min(List.of(length, EPISODE));
+        Duration whole = length.plus(episode.multipliedBy(3));
+        OnSalePlan plan = options.plan().lasting(whole);
+        List<Long> wanted = sizes.isEmpty()
+                ? FULL_SIZES.stream()
+                        .map(full -> (long) Math.ceil(full * options.scale()))
+                        .toList()
+                : sizes;
+        double saleEvents = Mix.events(plan.rate(), plan.warmUp(), whole);
+        double events = wanted.getLast() + saleEvents;
+        run.requireDiskFor(events, (int) (saleEvents * plan.dataBytes() / events));
+
+        List<Outcome> outcomes = new ArrayList<>();
+        for (long size : wanted) {
+            outcomes.add(measure(run, plan, size, length, episode));
+            if (!run.report().auditPassed()) return;
+        }
+        report(run.report(), plan, outcomes);
+    }
+
+    private Outcome measure(Run run, OnSalePlan plan, long size, Duration length, Duration episode) {
+        try (var cap = new MemoryCap(cgroup, memoryMib);
+                LocalCluster cluster =
+                        LocalCluster.prepare(TestBed.clusterOptions(run).customise(cap::applyTo))) {
+            long events = Past.give(run, cluster, cluster.nodes(), plan, PAST_DATA_BYTES, size);
+            Path folder = cluster.nodes().getFirst().dataDir();
+            double indexBytesPerEvent = (double) Folders.bytes(folder.resolve("index")) / events;
+            double dataMiB = Folders.bytes(folder) / (double) (1 << 20);
+            PageCache.writeBack(cluster.dir());
+            if (!evict(cluster)) run.report().note("The page cache could not be emptied, so the files were not cold.");
+            cluster.startAll();
+            cluster.awaitReady();
+
+            try (TestBed bed = TestBed.withPast(run, cluster, "%,d events".formatted(events));
+                    OnSale sale = OnSale.start(bed, plan)) {
+                sale.warmUp();
+                evict(cluster);
+                Phase main = sale.measureWithHotShow(length);
+
+                LocalNode leader = cluster.leader();
+                double[] scanRate = {0};
+                bed.timeline().mark("whole-log read");
+                Phase duringScan = sale.measure(() -> scanRate[0] = WholeLogRead.eventsPerSecond(leader, episode, bed));
+
+                // Or the calls that the kill holds up would count against the read.
+                sale.meter().awaitAnswers(duringScan, ApplicationServers.DEADLINE);
+                bed.timeline().mark("kill " + leader.id());
+                leader.kill();
+                PageCache.evict(leader.dataDir());
+                if (cluster.nodes().size() > 1) cluster.leader();
+                long start = System.nanoTime();
+                double[] restartSeconds = {0};
+                Phase newLeader = sale.measure(() -> {
+                    leader.start();
+                    leader.awaitReady();
+                    restartSeconds[0] = (System.nanoTime() - start) / 1e9;
+                    Pacer.sleepUntil(start + episode.toNanos());
+                });
+                run.report().audited(sale.stopAndAudit());
+                Figures.noteFailures(run.report(), sale.meter());
+                return new Outcome(
+                        events,
+                        indexBytesPerEvent,
+                        dataMiB,
+                        main,
+                        duringScan,
+                        scanRate[0],
+                        restartSeconds[0],
+                        newLeader);
+            }
+        }
+    }
+
+    private static boolean evict(LocalCluster cluster) {
+        return cluster.nodes().stream().allMatch(node -> PageCache.evict(node.dataDir()));
+    }
+
+    private void report(Report report, OnSalePlan plan, List<Outcome> outcomes) {
+        Outcome largest = outcomes.getLast();
+        double slowdown = largest.sale.bystanders().p99Ms()
+                / outcomes.getFirst().sale.bystanders().p99Ms();
+        double restartSeconds =
+                outcomes.stream().mapToDouble(Outcome::restartSeconds).max().orElseThrow();
+        long unanswered = outcomes.stream().mapToLong(Outcome::unanswered).sum();
+        Figures.addLoad(report, largest.sale);
+        report.figure("unanswered", unanswered)
+                .figure("events", largest.events)
+                .figure("slowdown", slowdown)
+                .figure("restartSeconds", restartSeconds)
+                .figure("indexBytesPerEvent", largest.indexBytesPerEvent)
+                .figure("memoryCapMiB", cgroup == null ? Double.NaN : (double) memoryMib)
+                .figure("sizes", outcomes.stream().map(Outcome::events).toList())
+                .figure("dataMiBBySize", each(outcomes, Outcome::dataMiB))
+                .figure(
+                        "p50MsBySize",
+                        each(outcomes, one -> one.sale.bystanders().percentileMs(50)))
+                .figure(
+                        "p99MsBySize",
+                        each(outcomes, one -> one.sale.bystanders().p99Ms()))
+                .figure(
+                        "hotSaleP99MsBySize",
+                        each(outcomes, one -> one.sale.hotSales().p99Ms()))
+                .figure("scanEventsPerSecondBySize", each(outcomes, Outcome::scanEventsPerSecond))
+                .figure(
+                        "duringScanP99MsBySize",
+                        each(outcomes, one -> one.duringScan.bystanders().p99Ms()))
+                .figure(
+                        "newLeaderP99MsBySize",
+                        each(outcomes, one -> one.newLeader.bystanders().p99Ms()))
+                .figure("restartSecondsBySize", each(outcomes, Outcome::restartSeconds))
+                .figure("indexBytesPerEventBySize", each(outcomes, Outcome::indexBytesPerEvent))
+                .target(Target.atLeast("committed appends a second", largest.sale.committedPerSecond(), plan.rate()))
+                .target(Target.atMost("calls with no answer", (double) unanswered, 0))
+                .target(Target.atMost("slowdown on the longest log", slowdown, MOST_SLOWDOWN))
+                .target(Target.atMost("seconds until a killed node is ready", restartSeconds, MOST_RESTART_SECONDS))
+                .target(Target.atMost("index bytes an event", largest.indexBytesPerEvent, MOST_INDEX_BYTES));
+        if (cgroup == null)
+            report.note("Only the heap was capped, so files stayed in the page cache once read. Use --cgroup.");
+    }
+
+    private static List<Double> each(List<Outcome> outcomes, ToDoubleFunction<Outcome> figure) {
+        return outcomes.stream().map(figure::applyAsDouble).toList();
+    }
+}

@@ -1,0 +1,150 @@
+package io.kestrel.lab.bench.scale;
+
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.index.EventIndex;
+import io.kestrel.index.IndexOptions;
+import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.load.PastOrders;
+import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.cluster.LocalCluster;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.EncodedAppend;
+import io.kestrel.log.LogEntry;
+import io.kestrel.log.LogOptions;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.Event;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The data folders of a cluster that has run for a long time, written with the log and index modules and no node. That
+ * is several times faster than appending. The same past always gives the same log.
+ *
+ * @param founders peer addresses by node id
+ */
+public record Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes) {
+    private static final long TERM = 1;
+    private static final long START_MILLIS =
+            Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+    /** As the leader makes them at the full rate. A log of a few large entries would be much easier to replicate. */
+    private static final int APPENDS_PER_BATCH = 32;
+
+    private static final int BATCHES_PER_WRITE = 256;
+    private static final int WRITES_AHEAD = 8;
+    private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
+
+    /** Gives each of {@code nodes}, which have never run, at least this many events. Returns the head. */
+    public static long give(
+            Run run, LocalCluster cluster, List<LocalNode> nodes, OnSalePlan plan, int dataBytes, long events) {
+        Map<String, String> founders = new TreeMap<>();
+        for (LocalNode voter : cluster.voters())
+            founders.put(voter.id(), voter.spec().advertisedPeer());
+        var past = new Past(cluster.name(), founders, plan, dataBytes);
+        Path first = nodes.getFirst().dataDir();
+        long head = past.writeEvents(first, events, run::say);
+        nodes.stream().skip(1).parallel().map(LocalNode::dataDir).forEach(folder -> Folders.copy(first, folder));
+        for (LocalNode node : nodes) past.assign(node.dataDir(), node.id());
+        return head;
+    }
+
+    /** Writes the log and the index into an empty folder, and returns the head. */
+    public long writeEvents(Path folder, long events, Consumer<String> progress) {
+        var orders = new PastOrders(plan, dataBytes);
+        IndexOptions options = IndexOptions.DEFAULT.withCompactionBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
+        try (SegmentLog log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults());
+                EventIndex index = EventIndex.open(
+                        folder.resolve("index"), options, () -> log.head().position());
+                ExecutorService indexing = Executors.newSingleThreadExecutor()) {
+            byte[] voters = Voters.of(founders.keySet()).writeTo(new Encoder()).toBytes();
+            log.append(List.of(new LogEntry(1, TERM, LogEntry.Kind.CONFIGURATION, voters)));
+
+            Deque<CompletableFuture<List<List<EncodedAppend>>>> coming = new ArrayDeque<>();
+            CompletableFuture<Void> indexed = CompletableFuture.completedFuture(null);
+            long tenthsDone = 0;
+            for (long next = 0; log.head().position() < events; ) {
+                while (coming.size() < WRITES_AHEAD) {
+                    long number = next++;
+                    coming.add(CompletableFuture.supplyAsync(() -> makeUp(orders, number)));
+                }
+                List<Batch> batches = write(log, coming.remove().join(), events);
+                indexed.join();
+                indexed = CompletableFuture.runAsync(() -> batches.forEach(index::add), indexing);
+                long head = log.head().position();
+                if (10 * head / events > tenthsDone)
+                    progress.accept("Wrote %,d of %,d earlier events".formatted(head, events));
+                tenthsDone = 10 * head / events;
+            }
+            indexed.join();
+            return log.head().position();
+        }
+    }
+
+    /** Makes a folder with a log that of one voter, which had applied all of it when it stopped. */
+    public void assign(Path folder, String node) {
+        DataFolder files = DataFolder.inspect(folder, cluster, node);
+        var history = new UUID(plan.seed(), cluster.hashCode());
+        files.saveIdentity(new Identity(cluster, node, Identity.Stage.FOUNDER, history, founders, false));
+        files.saveVote(new Vote(TERM, node));
+        try (SegmentLog log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults())) {
+            files.saveCheckpoint(new Checkpoint(log.lastIndex(), TERM, Voters.of(founders.keySet()), Map.of()));
+        }
+    }
+
+    private List<List<EncodedAppend>> makeUp(PastOrders orders, long writeNumber) {
+        var random = new SplittableRandom(plan.seed() + writeNumber).split();
+        List<List<EncodedAppend>> batches = new ArrayList<>();
+        for (int i = 0; i < BATCHES_PER_WRITE; i++) {
+            long batchNumber = writeNumber * BATCHES_PER_WRITE + i;
+            List<EncodedAppend> appends = new ArrayList<>();
+            while (appends.size() < APPENDS_PER_BATCH) {
+                for (List<Event> events : orders.next(batchNumber * APPENDS_PER_BATCH, random)) {
+                    appends.add(EncodedAppend.of(key(START_MILLIS + batchNumber, random), events));
+                }
+            }
+            batches.add(appends);
+        }
+        return batches;
+    }
+
+    private static List<Batch> write(SegmentLog log, List<List<EncodedAppend>> contents, long enoughEvents) {
+        List<Batch> batches = new ArrayList<>();
+        List<LogEntry> entries = new ArrayList<>();
+        ChainHead head = log.head();
+        for (int i = 0; i < contents.size() && head.position() < enoughEvents; i++) {
+            long index = log.lastIndex() + 1 + i;
+            Batch batch = Batch.seal(head, TERM, START_MILLIS + index, contents.get(i));
+            batches.add(batch);
+            entries.add(new LogEntry(index, TERM, LogEntry.Kind.BATCH, batch.bytes()));
+            head = batch.head();
+        }
+        log.append(entries);
+        return batches;
+    }
+
+    /** A UUIDv7, as our client makes them, but with more random bits, so that it takes no less room in the index. */
+    private static String key(long millis, RandomGenerator random) {
+        return new UUID(millis << 16 | 0x7000 | random.nextInt(0x1000), random.nextLong() >>> 2 | Long.MIN_VALUE)
+                .toString();
+    }
+}
