@@ -20,3 +20,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A leader that had been deposed without knowing it answered Conflict to a key that its successor had already acknowledged under another condition, and the checker looked for the key only up to the position that a Conflict names. A Conflict now waits for a majority to confirm the leader. Found in review. `CommitPathTest.aLeaderThatIsCutOffCallsNothingAConflictSinceItsSuccessorMayHaveAcknowledgedTheKey`
 - One small append whose clauses named two busy tags together held an event loop for a third of a second on a log of 400,000 events, since "needs only memory" was taken for "cheap"; and a count went on walking after its deadline. Walks now have a time limit: on an event loop 0.2 ms, after which the append moves to the fair pool, and there the caller's deadline. Found in review. `ExpensiveQueryTest`
 - A node restored from a backup, started beside a running cluster, had its log compared with that cluster's and set aside. It now stays out of healing until `init`. `BackupTest.aRestoredFolderNeitherJoinsARunningClusterNorFoundsOneWithOtherEvents`
+- A flipped bit in an index table was never found, by the scrubber or by `verify`: it lay in a partition of the Bloom filter, which RocksDB's own verification leaves out. Tables are now opened in a way that reads those too. `DamageTest.aFlipInAnyByteOfATableIsFoundItsFilterToo` in `index`
+- A restarted node could not listen, because an outgoing connection had been given its port. The harness assumed that such ports begin at 32768, and on that machine they began at 16384; the default port, 50051, is open to the same. The harness now asks the kernel, and connections from peers and the Java client no longer keep a listener out. `FreePortsTest`, `PeerNetworkTest.aNodeCanListenOnAPortThatAnotherNodesOutgoingConnectionWasGiven`

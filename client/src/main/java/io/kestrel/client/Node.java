@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.NettyChannelBuilder;
 import io.kestrel.protocol.CallErrors;
+import io.netty.channel.ChannelOption;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ final class Node {
             channel = NettyChannelBuilder.forTarget("dns:///" + address, route.credentials)
                     .eventLoopGroup(route.loop.eventLoop)
                     .channelType(route.loop.socketType)
+                    // Our end may be given the port of a node on this machine that is down, and must not keep it out.
+                    .withOption(ChannelOption.SO_REUSEADDR, true)
                     .directExecutor()
                     // Only we know whether an append may have arrived, so only we may send it again.
                     .disableRetry()

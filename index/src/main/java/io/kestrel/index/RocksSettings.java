@@ -37,8 +37,6 @@ final class RocksSettings implements AutoCloseable {
     final IngestExternalFileOptions ingestion;
     final ReadOptions reads;
     final ReadOptions scans;
-    /** For opening a file apart from the database and its cache. */
-    final Options scrubbing;
 
     RocksSettings(IndexOptions options) {
         NativeLibrary.load();
@@ -74,7 +72,6 @@ final class RocksSettings implements AutoCloseable {
         ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
         reads = own(new ReadOptions());
         scans = own(new ReadOptions()).setFillCache(false);
-        scrubbing = own(new Options()).setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
     }
 
     private CompactionOptionsUniversal tiering() {

@@ -8,10 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
 
 /** Finds damage that no question has run into. It opens each file anew, since a cached block would hide a bad one. */
 final class Scrubber {
@@ -45,12 +43,10 @@ final class Scrubber {
         NativeLibrary.load();
         List<String> damaged = new ArrayList<>();
         if (!Manifest.isSound(folder)) damaged.add(folder + ": its manifest is missing or damaged");
-        try (var options = new Options();
-                var tables = Files.newDirectoryStream(folder, "*.sst")) {
+        try (var tables = Files.newDirectoryStream(folder, "*.sst")) {
             for (Path table : tables) {
-                try (var reader = new SstFileReader(options)) {
-                    reader.open(table.toString());
-                    reader.verifyChecksum();
+                try {
+                    TableCheck.verify(table.toString());
                 } catch (RocksDBException e) {
                     damaged.add(table + ": " + e.getMessage());
                 }
@@ -62,9 +58,8 @@ final class Scrubber {
     }
 
     private boolean verifyUnlessGone(RocksDB rocks, LiveFileMetaData file) throws RocksDBException {
-        try (var reader = new SstFileReader(database.settings.scrubbing)) {
-            reader.open(file.path() + file.fileName());
-            reader.verifyChecksum();
+        try {
+            TableCheck.verify(file.path() + file.fileName());
             return true;
         } catch (RocksDBException e) {
             boolean compactedAway = rocks.getLiveFilesMetaData().stream()

@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -40,7 +41,7 @@ class DamageTest {
     void damageToAnyFileIsReportedOrHarmless() throws IOException {
         int reported = 0;
         for (int round = 0; round < 60; round++) {
-            Path copy = copyOfSound("copy" + round);
+            Path copy = copyOf(sound(), "copy" + round);
             List<Path> files = files(copy, round % 2 == 0 ? ".sst" : "");
             spoil(files.get(random.nextInt(files.size())));
             try (var index = open(copy)) {
@@ -75,6 +76,32 @@ class DamageTest {
             assertThatThrownBy(() -> index.view().count(Query.tagged("show:1"), 0, Long.MAX_VALUE))
                     .isInstanceOf(DamagedIndexException.class);
             assertThatThrownBy(() -> index.add(traffic.commitTo(history))).isInstanceOf(DamagedIndexException.class);
+        }
+    }
+
+    @Test
+    void aFlipInAnyByteOfATableIsFoundItsFilterToo() throws IOException {
+        Path folder = root.resolve("small");
+        try (var index = open(folder)) {
+            index.add(history.batches.getFirst());
+        }
+        assertThat(Scrubber.damagedFilesIn(folder)).isEmpty();
+        Path table = files(folder, ".sst").getLast();
+
+        var unnoticed = new ArrayList<Integer>();
+        for (int offset = 0; offset < Files.size(table); offset++) {
+            flipBit(table, offset);
+            if (Scrubber.damagedFilesIn(folder).isEmpty()) unnoticed.add(offset);
+            flipBit(table, offset);
+        }
+
+        // RocksDB keeps a table's sequence number out of every checksum, and checks it when the database opens the
+        // table.
+        assertThat(unnoticed).hasSizeLessThanOrEqualTo(Long.BYTES);
+        for (int offset : unnoticed) {
+            Path copy = copyOf(folder, "copy" + offset);
+            flipBit(copy.resolve(table.getFileName()), offset);
+            assertThatThrownBy(() -> open(copy).close()).isInstanceOf(DamagedIndexException.class);
         }
     }
 
@@ -132,9 +159,9 @@ class DamageTest {
         return EventIndex.open(folder, IndexOptions.TINY.withMemoryBytes(512 << 10), () -> Long.MAX_VALUE);
     }
 
-    private Path copyOfSound(String name) throws IOException {
+    private Path copyOf(Path folder, String name) throws IOException {
         Path copy = Files.createDirectory(root.resolve(name));
-        for (Path file : files(sound(), "")) Files.copy(file, copy.resolve(file.getFileName()));
+        for (Path file : files(folder, "")) Files.copy(file, copy.resolve(file.getFileName()));
         return copy;
     }
 

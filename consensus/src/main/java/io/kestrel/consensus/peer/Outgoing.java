@@ -41,6 +41,8 @@ final class Outgoing {
     /** @param vetting says why the peer is not acceptable, or returns null */
     void run(InetAddress from, Hello own, Function<Hello, @Nullable String> vetting) {
         try {
+            // Our end may be given the port of a node on this machine that is down. It must be able to take it back.
+            socket.setReuseAddress(true);
             if (!from.isAnyLocalAddress()) socket.bind(new InetSocketAddress(from, 0));
             socket.connect(Sockets.resolve(address));
             String objection = vetting.apply(link.exchange(own, true));

@@ -11,6 +11,8 @@ import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class PeerNetworkTest {
     private static final int ECHO = 20;
@@ -95,6 +99,19 @@ class PeerNetworkTest {
             assertThat(result(calls.get(size))).hasSize(size);
         assertThat(arrived).isSorted();
         assertThat(a.memberAt(at(b))).isEqualTo(b.self());
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNodeCanListenOnAPortThatAnotherNodesOutgoingConnectionWasGiven() throws IOException {
+        try (var callee = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var _ = open().call("127.0.0.1:" + callee.getLocalPort(), ECHO, HI, Eventually.LIMIT);
+            try (Socket accepted = callee.accept()) {
+                PeerNetwork restarted = open("test", "127.0.0.1:" + accepted.getPort(), UnaryOperator.identity());
+
+                awaitEcho(open(), restarted);
+            }
+        }
     }
 
     @Test

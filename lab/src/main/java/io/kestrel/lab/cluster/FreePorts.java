@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -13,8 +15,11 @@ import java.util.concurrent.ThreadLocalRandom;
  * and each is claimed by holding the UDP port of the same number, which other processes using this class respect.
  */
 public final class FreePorts {
-    private static final int FIRST = 22_000;
-    private static final int END = 32_768;
+    private static final int COUNT = 10_768;
+    private static final int USUAL_END = 32_768;
+    private static final int LOWEST = 2_048;
+    private static final int END = endBelow(Path.of("/proc/sys/net/ipv4/ip_local_port_range"));
+    private static final int FIRST = Math.max(LOWEST, END - COUNT);
     private static final Map<Integer, DatagramSocket> CLAIMS = new ConcurrentHashMap<>();
 
     private FreePorts() {}
@@ -32,6 +37,17 @@ public final class FreePorts {
     public static void release(int port) {
         DatagramSocket claim = CLAIMS.remove(port);
         if (claim != null) claim.close();
+    }
+
+    /** Where this machine's outgoing ports begin, unless that is unknown or leaves hardly any room below. */
+    static int endBelow(Path outgoingRange) {
+        try {
+            int firstOutgoing = Integer.parseInt(
+                    Files.readAllLines(outgoingRange).getFirst().split("\\s+", 2)[0]);
+            return firstOutgoing < 2 * LOWEST ? USUAL_END : Math.min(firstOutgoing, USUAL_END);
+        } catch (IOException notLinux) {
+            return USUAL_END;
+        }
     }
 
     private static boolean tryClaim(int port) {
