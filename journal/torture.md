@@ -53,3 +53,7 @@ and the loads are what they were.
 The first planted "acknowledgement before sync" simply never synced. The store noticed the loss at its next start and
 stopped, as it should, so the run failed for want of healing and not for lost data. The bug now also removes what
 lets the store notice.
+
+The planted fresh read that does not wait for its head went uncaught on seeds 907738132 and 180386351: a delayed link
+slows the leader's answer as much as its entries, so the follower was seldom behind. The run lacked a fault, and now has
+it: one follower's disk stalls while its links stay fast.

@@ -18,7 +18,9 @@ enum Bug {
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint")),
     REJOIN_RULES_OFF(Fault.AMNESIA, Promise.DURABLE, new Gutted("consensus.rejoin.Standing", "trusted", 1)),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
-    STALE_FRESH_READS(
+    /** The leader is asked, but nobody waits to reach the head that it names. */
+    STALE_FRESH_READS(Fault.FOLLOWER_LAGS, Promise.FRESH_IS_FRESH, new Gutted("node.read.FreshHead", "position")),
+    FRESH_READS_ASK_NOBODY(
             Fault.LEADER_ISOLATED,
             Promise.FRESH_IS_FRESH,
             new Replaced("node.read.FreshHeads", "get", "anyHeadWillDo")),

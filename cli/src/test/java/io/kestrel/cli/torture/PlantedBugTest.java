@@ -27,7 +27,7 @@ class PlantedBugTest {
     @EnumSource
     void theRunCatches(Bug bug) throws IOException, ClassNotFoundException {
         BugPlanter.requireSoil(bug);
-        long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+        long seed = Long.getLong("seed", ThreadLocalRandom.current().nextLong(1_000_000_000));
         var options = new TortureOptions(
                 folder,
                 Duration.ofSeconds(3),

@@ -28,6 +28,8 @@ public enum Fault {
     ROLLED_BACK_DISK(Reach.MINORITY_OF_DISKS),
     FULL_DISK(Reach.ANY),
     STALLED_DISK(Reach.ANY),
+    /** It falls ever further behind, and yet hears from the leader and can ask it for a fresh head. */
+    FOLLOWER_LAGS(Reach.FOLLOWER),
     SLOW_DISK(Reach.ANY),
     FAILED_SYNC(Reach.ANY),
     CLOCK_JUMP(Reach.LEADER),
@@ -43,6 +45,7 @@ public enum Fault {
     enum Reach {
         ANY,
         LEADER,
+        FOLLOWER,
         ALL,
         /** The promises hold only while most disks keep what they synced. */
         MINORITY_OF_DISKS,

@@ -136,7 +136,8 @@ final class Nemesis {
 
     /** On top of whatever the voters suffer, never in its place. */
     private void strikeReplicas(Episode episode) {
-        List<Fault> possible = among(Fault.Reach.LEADER, Fault.Reach.ALL, Fault.Reach.SCRIPTED, Fault.Reach.FINALE);
+        List<Fault> possible = among(
+                Fault.Reach.LEADER, Fault.Reach.FOLLOWER, Fault.Reach.ALL, Fault.Reach.SCRIPTED, Fault.Reach.FINALE);
         if (possible.isEmpty() || dice.percent(20)) return;
         Fault fault = dice.oneOf(possible);
         episode.add(fault, strike(fault, choice.someReplicas()));
@@ -231,7 +232,7 @@ final class Nemesis {
             case WIPED_DISK -> machines.wipe(victims);
             case ROLLED_BACK_DISK -> machines.rollBack(victims);
             case FULL_DISK -> machines.fillDisk(victims);
-            case STALLED_DISK -> machines.stallDisk(victims);
+            case STALLED_DISK, FOLLOWER_LAGS -> machines.stallDisk(victims);
             case SLOW_DISK -> machines.slowDisk(victims, dice.between(20, 600));
             case FAILED_SYNC -> machines.failSync(victims);
             case CLOCK_JUMP -> machines.jumpClock(victims);

@@ -25,6 +25,7 @@ final class Victims {
         int all = rig.machines().size();
         return switch (fault.reach()) {
             case LEADER -> leaderFirst().subList(0, 1);
+            case FOLLOWER -> List.of(leaderFirst().getLast());
             case ALL, SCRIPTED, FINALE -> dice.shuffled(rig.machines());
             case ANY ->
                 some(dice.percent(65) ? dice.between(1, rig.minority()) : dice.between(rig.minority() + 1, all));
