@@ -195,6 +195,16 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public CompletableFuture<List<NodeStatus>> survey() {
+        return CompletableFuture.completedFuture(List.of(status()));
+    }
+
+    @Override
+    public DiskSpace diskSpace() {
+        return new DiskSpace(1, 2);
+    }
+
+    @Override
     public CompletableFuture<Void> vouch() {
         return step("vouch");
     }

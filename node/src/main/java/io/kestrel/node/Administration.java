@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask of a node. Futures fail with a message that says what to do. */
 public interface Administration {
+    record DiskSpace(long freeBytes, long totalBytes) {}
+
     /** Founds a new cluster of this node and its configured peers, all of which must be running on empty disks. */
     CompletableFuture<UUID> found();
 
@@ -33,4 +36,10 @@ public interface Administration {
      * @throws UnavailableException if this node is not ready, has not come so far, or finds its copy damaged
      */
     List<byte[]> batches(Position position);
+
+    /** This node's status, and then that of each other member that answers within a moment. It never fails. */
+    CompletableFuture<List<NodeStatus>> survey();
+
+    /** Of the volume that holds the data folder; zeros if it will not say. Blocks. */
+    DiskSpace diskSpace();
 }

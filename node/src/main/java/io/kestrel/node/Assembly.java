@@ -20,6 +20,8 @@ import io.kestrel.node.state.Readiness;
 import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.tree.Tree;
+import io.kestrel.node.watch.Survey;
+import io.kestrel.node.watch.Traffic;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
 import java.util.ArrayDeque;
@@ -36,6 +38,7 @@ final class Assembly implements AutoCloseable {
     private final Healing healing;
     private final LocalState state;
     private final EventStore store;
+    private final Survey survey;
 
     /** @param keepThroughIndex the log is first set aside from the entry after this */
     static Assembly start(
@@ -99,12 +102,15 @@ final class Assembly implements AutoCloseable {
         Subscriptions subscriptions = own(new Subscriptions(
                 readiness, applied, indexed, workers.failures(), size.subscriptionPace(), config.onFatal()));
         Tree tree = own(new Tree(config, network, state, consensus, freshHeads, healing::isAgreed));
+        Traffic traffic = new Traffic();
         store = new NodeStore(
                 appends,
                 reads,
                 subscriptions,
                 consensus,
-                new StatusReport(config.id(), consensus, tree, healing, state, appends, subscriptions));
+                new StatusReport(config.id(), consensus, tree, healing, state, appends, subscriptions, traffic),
+                traffic);
+        survey = new Survey(network, store::status);
 
         indexer.start();
         consensus.start(new Applier(state, appends, tree));
@@ -113,6 +119,10 @@ final class Assembly implements AutoCloseable {
 
     EventStore store() {
         return store;
+    }
+
+    Survey survey() {
+        return survey;
     }
 
     Consensus consensus() {

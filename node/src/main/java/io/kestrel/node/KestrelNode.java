@@ -60,7 +60,7 @@ public final class KestrelNode implements AutoCloseable {
     }
 
     public Administration administration() {
-        return new NodeAdministration(() -> assembly);
+        return new NodeAdministration(() -> assembly, config.folder());
     }
 
     LocalState state() {

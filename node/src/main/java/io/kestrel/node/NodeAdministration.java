@@ -1,16 +1,21 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Verification;
 import io.kestrel.node.read.Export;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-record NodeAdministration(Supplier<Assembly> assembly) implements Administration {
+record NodeAdministration(Supplier<Assembly> assembly, Path folder) implements Administration {
     @Override
     public CompletableFuture<UUID> found() {
         return consensus().found();
@@ -44,6 +49,21 @@ record NodeAdministration(Supplier<Assembly> assembly) implements Administration
     @Override
     public List<byte[]> batches(Position position) {
         return Export.from(assembly.get().state(), position.value());
+    }
+
+    @Override
+    public CompletableFuture<List<NodeStatus>> survey() {
+        return assembly.get().survey().ask();
+    }
+
+    @Override
+    public DiskSpace diskSpace() {
+        try {
+            FileStore volume = Files.getFileStore(folder);
+            return new DiskSpace(volume.getUsableSpace(), volume.getTotalSpace());
+        } catch (IOException _) {
+            return new DiskSpace(0, 0);
+        }
     }
 
     private Consensus consensus() {

@@ -14,32 +14,39 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
+import io.kestrel.node.watch.Traffic;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each call to the part of the node that answers it. */
-record NodeStore(Appends appends, Reads reads, Subscriptions subscriptions, Consensus consensus, StatusReport report)
+record NodeStore(
+        Appends appends,
+        Reads reads,
+        Subscriptions subscriptions,
+        Consensus consensus,
+        StatusReport report,
+        Traffic traffic)
         implements EventStore {
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
-        return appends.append(group, caller);
+        return traffic.append(appends.append(group, caller));
     }
 
     @Override
     public CompletableFuture<ReadResult> read(Read read, Caller caller) {
-        return reads.read(read, caller);
+        return traffic.read(reads.read(read, caller));
     }
 
     @Override
     public CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
-        return reads.snapshot(consistency, caller);
+        return traffic.read(reads.snapshot(consistency, caller));
     }
 
     @Override
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
-        return reads.lookUp(key, consistency, caller);
+        return traffic.read(reads.lookUp(key, consistency, caller));
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.Tree;
+import io.kestrel.node.watch.Traffic;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,7 +24,8 @@ record StatusReport(
         Healing healing,
         LocalState state,
         Appends appends,
-        Subscriptions subscriptions) {
+        Subscriptions subscriptions,
+        Traffic traffic) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
         Member leader = consensus.leader();
@@ -59,6 +61,7 @@ record StatusReport(
         details.put("waitingAppendBytes", appends.waitingBytes());
         details.put("subscriptions", subscriptions.count());
         details.put("hottestTags", appends.hottestTags());
+        details.put("traffic", traffic.details());
         return details;
     }
 

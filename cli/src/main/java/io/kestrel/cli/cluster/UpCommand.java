@@ -216,7 +216,8 @@ public final class UpCommand implements Callable<Integer> {
         var table = new Table("NODE", "GRPC", "HTTP", "PID", "LOG");
         for (LocalNode node : cluster.nodes())
             table.add(node.id(), node.spec().grpc(), node.spec().http(), node.pid(), node.logFile());
-        return table + "\nready";
+        return table + "\nThe console is at http://"
+                + cluster.nodes().getFirst().spec().http() + "/\nready";
     }
 
     private static JsonNode toJson(LocalCluster cluster) {

@@ -77,7 +77,7 @@ final class Demo {
         cluster.found();
         cluster.awaitReady();
         for (LocalNode node : cluster.nodes())
-            narrator.accept("  %s  pid %d  http://%s/v1/status"
+            narrator.accept("  %s  pid %d  console at http://%s/"
                     .formatted(node, node.pid(), node.spec().http()));
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ public final class Desk {
     private final PagePool pages;
     private final AtomicLong clients = new AtomicLong();
     private final AtomicInteger unanswered = new AtomicInteger();
+    private final LongAdder shed = new LongAdder();
     private volatile boolean closing;
 
     public Desk(EventStore store, long bytesInFlight) {
@@ -66,6 +68,11 @@ public final class Desk {
                 clients.incrementAndGet(), arriving.newShare(), bytes.newShare(), streams.newShare(), calls.newShare());
     }
 
+    /** How many requests {@link #admit} has refused for overload. */
+    public long shed() {
+        return shed.sum();
+    }
+
     public long bytesInFlight() {
         return arriving.used() + bytes.used();
     }
@@ -74,7 +81,10 @@ public final class Desk {
     public long admit(Client client, int requestBytes) {
         if (closing) throw new UnavailableException("this node is shutting down; try another", Duration.ZERO);
         long charge = (long) requestBytes + REQUEST_OVERHEAD_BYTES;
-        if (!client.bytes().tryHold(charge)) throw overloaded();
+        if (!client.bytes().tryHold(charge)) {
+            shed.increment();
+            throw overloaded();
+        }
         unanswered.incrementAndGet();
         return charge;
     }

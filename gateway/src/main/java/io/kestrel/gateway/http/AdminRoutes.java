@@ -22,7 +22,11 @@ final class AdminRoutes {
 
     static List<Route> all(EventStore store, Administration admin) {
         return List.of(
-                Route.get(STATUS, (_, _, response) -> status(store.status(), response))
+                Route.get(STATUS, (_, _, response) -> response.json(out -> status(store.status(), out)))
+                        .nonBlocking(),
+                Route.get(
+                                "/v1/cluster",
+                                (_, _, response) -> response.when(admin.survey(), nodes -> cluster(nodes, response)))
                         .nonBlocking(),
                 Route.post("/v1/admin/init", (request, _, response) -> {
                     arguments(request);
@@ -39,8 +43,12 @@ final class AdminRoutes {
                 step("vouch", _ -> admin.vouch()));
     }
 
-    private static void status(NodeStatus status, Response response) {
-        response.json(out -> out.object(() -> out.field("node", status.node())
+    private static void cluster(List<NodeStatus> nodes, Response response) {
+        response.json(out -> out.object(() -> out.name("nodes").array(() -> nodes.forEach(node -> status(node, out)))));
+    }
+
+    private static void status(NodeStatus status, JsonOut out) {
+        out.object(() -> out.field("node", status.node())
                 .field("role", status.role().name().toLowerCase(Locale.ROOT))
                 .field("ready", status.ready())
                 .field("leader", status.leader())
@@ -50,7 +58,7 @@ final class AdminRoutes {
                 .field("waitingFor", status.waitingFor())
                 .name("members")
                 .array(() -> status.members().forEach(member -> member(member, out)))
-                .field("details", status.details())));
+                .field("details", status.details()));
     }
 
     private static void member(Member member, JsonOut out) {

@@ -38,6 +38,8 @@ public final class HttpDoor implements AutoCloseable {
         routes.addAll(AdminRoutes.all(desk.store(), admin));
         routes.addAll(DcbRoutes.all());
         routes.add(OpenApi.route());
+        routes.add(MetricsRoute.of(desk, admin));
+        routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);
         var limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(LONGEST_URL_BYTES)

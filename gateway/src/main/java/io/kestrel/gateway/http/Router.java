@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route, and runs it or says why not. */
@@ -57,7 +58,10 @@ final class Router {
                         response,
                         HttpResponseStatus.NOT_FOUND,
                         "not_found",
-                        "no such route; use one of " + String.join(", ", routes.keySet()));
+                        "no such route; use one of "
+                                + routes.keySet().stream()
+                                        .filter(path -> !path.startsWith("/console/"))
+                                        .collect(Collectors.joining(", ")));
             } else if (!route.method().equals(request.method())) {
                 response.header("Allow", route.method());
                 Answers.sendError(

@@ -151,6 +151,24 @@ paths:
         "200":
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: This node's status, and then that of each other member that answers it within a moment
+      responses:
+        "200":
+          description: The statuses. Read replicas are left out if there are many.
+          content:
+            application/json:
+              schema: {type: object, properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Status"}}}}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's figures, for Prometheus
+      responses:
+        "200":
+          description: The text format of Prometheus.
+          content: {text/plain: {schema: {type: string}}}
   /v1/admin/init:
     post:
       operationId: init

@@ -1,0 +1,95 @@
+package io.kestrel.cli.process;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.logging.Level;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+
+/** A headless Chromium that can reach only this machine. */
+final class Browser implements AutoCloseable {
+    private final ChromeDriver driver;
+
+    /** Skips the test if there is none. */
+    Browser() {
+        Optional<Path> installed = Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                .map(folder -> Path.of(folder, "chromedriver"))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(
+                installed.isPresent(),
+                "The console is tested in a real browser, and there is no chromedriver on the PATH. Try 'apt install chromium chromium-driver'.");
+        var options = new ChromeOptions()
+                .addArguments(
+                        "--headless",
+                        "--no-sandbox",
+                        "--disable-gpu",
+                        "--disable-dev-shm-usage",
+                        "--window-size=1400,1000",
+                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+        options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, Level.SEVERE.getName()));
+        options.setAcceptInsecureCerts(true);
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(installed.orElseThrow().toFile())
+                        .withTimeout(RealProcessTest.PATIENCE)
+                        .build(),
+                options);
+    }
+
+    void open(String url) {
+        driver.get(url);
+    }
+
+    /** The text of all that matches, taken at one moment, since the page redraws itself. */
+    List<String> texts(String selector) {
+        var found = (List<?>) Objects.requireNonNull(driver.executeScript(
+                "return [...document.querySelectorAll(arguments[0])].map(each => each.innerText)", selector));
+        return found.stream().map(String::valueOf).toList();
+    }
+
+    void awaitText(String selector, String pattern) {
+        Pattern wanted = Pattern.compile(pattern);
+        RealProcessTest.await(
+                selector + " to show " + pattern, () -> texts(selector).stream().anyMatch(wanted.asPredicate()));
+    }
+
+    void click(String selector) {
+        driver.findElement(By.cssSelector(selector)).click();
+    }
+
+    void enter(String selector, String text) {
+        driver.findElement(By.cssSelector(selector)).clear();
+        driver.findElement(By.cssSelector(selector)).sendKeys(text + "\n");
+    }
+
+    /** Exceptions, failed loads and breaches of the content policy since the last call. */
+    List<String> errors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(Object::toString)
+                .toList();
+    }
+
+    void saveScreenshot(String name) throws IOException {
+        Files.write(Path.of("target", name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+}

@@ -1,0 +1,95 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.model.Append;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The console in a real browser. It leaves screenshots in {@code target/}. */
+class ConsoleTest extends RealProcessTest {
+    private static final String POSITIONS = "#events td:first-child";
+
+    @Test
+    void aFollowersConsoleShowsTheWholeClusterAndWhatBefallsIt() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(3);
+        LocalNode serving = cluster.followers().getFirst();
+        browser.open("http://" + serving.spec().http());
+        browser.awaitText("#health", "healthy");
+        browser.awaitText("#members tr", "(?s)" + cluster.leader().id() + ".*leader");
+
+        Buyers buyers = startBuyers();
+        for (String chart : List.of("#appends", "#latency", "#conflicts"))
+            browser.awaitText(chart + " .legend b", "[1-9]");
+        assertThat(browser.texts(".plot .curve")).isNotEmpty();
+        KestrelClient client = client();
+        await("a contested tag to show", () -> {
+            Stream.of("ada", "bo", "cy").forEach(fan -> client.append(sale("front-row", fan)));
+            return browser.texts("#hottest").getFirst().contains("seat:front-row");
+        });
+        browser.saveScreenshot("console-busy");
+        buyers.close();
+
+        LocalNode victim = cluster.allBut(serving).getFirst();
+        victim.kill();
+        browser.awaitText("#members tr", "(?s)" + victim.id() + ".*does not answer");
+        browser.awaitText("#health", "1 of 3");
+        victim.start();
+        browser.awaitText("#health", "healthy");
+        assertThat(browser.errors()).isEmpty();
+
+        serving.kill();
+        browser.awaitText("#health", "this node does not answer");
+    }
+
+    @Test
+    void eventsCanBeSearchedPagedAndFollowedAndAreNeverTakenForMarkup() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        KestrelClient client = client();
+        for (int seat = 1; seat <= 30; seat++)
+            committed(client.append(sale("A" + seat, seat % 10 == 0 ? "ada" : "bo")));
+        browser.open("http://" + cluster.leader().spec().http());
+        awaitPositions(
+                browser,
+                IntStream.iterate(30, position -> position - 1).limit(25).toArray());
+        browser.click("#older");
+        awaitPositions(browser, 5, 4, 3, 2, 1);
+
+        browser.enter("#query", "fan:ada,,");
+        browser.awaitText("#found", "A name is missing");
+        browser.enter("#query", "type=SeatSold, fan:ada | tag=seat:A1");
+        awaitPositions(browser, 30, 20, 10, 1);
+
+        browser.click("#live");
+        String markup = "<img src=x onerror=alert(1)>,\"|</td><script>alert(2)</script>";
+        committed(client.append(sale("B1", "cy")));
+        committed(
+                client.append(Append.of(Event.of("SeatSold", "fan:ada", markup).withData(Data.of(markup)))));
+        awaitPositions(browser, 32, 30, 20, 10, 1);
+        browser.click("#live");
+        browser.click("#events button[title^='<img']");
+        awaitPositions(browser, 32);
+        browser.click("#events summary");
+        browser.awaitText("#events pre", "onerror");
+        browser.saveScreenshot("console-events");
+
+        assertThat(browser.texts("#events summary")).containsExactly(markup);
+        assertThat(browser.texts("main img, main script")).isEmpty();
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    private static void awaitPositions(Browser browser, int... positions) {
+        List<String> wanted =
+                IntStream.of(positions).mapToObj(Integer::toString).toList();
+        await("the events at " + wanted, () -> browser.texts(POSITIONS).equals(wanted));
+    }
+}

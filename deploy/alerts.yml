@@ -1,0 +1,79 @@
+# Example alerts. They expect one Prometheus job for each cluster, whose name begins with "kestrel".
+# Tune the thresholds to your load. docs/operations.md says what to do about each failure.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelNoLeader
+        expr: max by (job) (kestrel_is_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} commits nothing. 'kestrel status' says what it is waiting for."
+
+      - alert: KestrelNodeDown
+        expr: up{job=~"kestrel.*"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Bring it back before another voter fails or restarts."
+
+      - alert: KestrelAppendsFailing
+        expr: >
+          sum by (job) (rate(kestrel_appends_total{answer=~"refused|unknown"}[2m]))
+            / sum by (job) (rate(kestrel_appends_total[2m])) > 0.05
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of appends get no final answer. Look for overload or a lost majority."
+
+      - alert: KestrelDiskTroubled
+        expr: kestrel_disk_troubled == 1 or kestrel_damaged_segments > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, stalled, or damaged where no peer has a copy. See its log."
+
+      - alert: KestrelDiskFilling
+        expr: >
+          predict_linear(kestrel_disk_free_bytes[1h], 24 * 3600) < 0
+            or kestrel_disk_free_bytes / kestrel_disk_size_bytes < 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is nearly full, or will be within a day. Enlarge the volume of every node."
+
+      - alert: KestrelNodeNotReady
+        expr: kestrel_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not serving. The console shows whether it is catching up."
+
+      - alert: KestrelNodeLagging
+        # Against the head of a minute ago, because nodes are not scraped at the same moment.
+        expr: >
+          kestrel_head_position - kestrel_index_lag_events
+            < on (job) group_left max by (job) (kestrel_head_position offset 1m)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is more than a minute behind. Check its disk and network."
+
+      - alert: KestrelAppendsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(kestrel_append_duration_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One append in a hundred waits {{ $value | humanizeDuration }}. Check the voters' disks and the hottest tags."
+
+      - alert: KestrelFrequentElections
+        expr: max by (job) (changes(kestrel_term[15m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} keeps changing leader. Look for a stalled disk, swapping or starved cores."
+
+      - alert: KestrelDamageRepaired
+        expr: increase(kestrel_repaired_entries_total[1h]) > 0 or increase(kestrel_divergences_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has mended its log from its peers. If it happens again, replace its disk."

@@ -1,0 +1,12 @@
+# Scrapes the three nodes of `kestrel up`.
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: kestrel
+    scrape_interval: 10s
+    static_configs:
+      - targets: ["127.0.0.1:50052", "127.0.0.1:50055", "127.0.0.1:50058"]
+    # For nodes with TLS and tokens:
+    # scheme: https
+    # tls_config: {ca_file: /etc/prometheus/kestrel-ca.pem}
+    # authorization: {credentials_file: /etc/prometheus/kestrel-read-token}

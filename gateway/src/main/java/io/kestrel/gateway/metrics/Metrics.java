@@ -1,0 +1,167 @@
+package io.kestrel.gateway.metrics;
+
+import io.kestrel.gateway.door.Desk;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.Administration;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Every figure is read from one status, when Prometheus asks, so serving clients never touches Micrometer. It is made at
+ * the first scrape: a node that nobody scrapes does not even load these classes.
+ */
+public final class Metrics {
+    public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Desk desk;
+    private final Administration admin;
+    private Figures figures;
+    private Administration.DiskSpace disk;
+
+    public Metrics(Desk desk, Administration admin) {
+        this.desk = desk;
+        this.admin = admin;
+        figures = new Figures(desk.store().status());
+        disk = admin.diskSpace();
+        addTraffic();
+        addReplication();
+        addDiskAndHealing();
+        addJvm();
+    }
+
+    /** Blocks. */
+    public synchronized byte[] scrape() {
+        figures = new Figures(desk.store().status());
+        disk = admin.diskSpace();
+        return registry.scrape().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private void addTraffic() {
+        for (String answer : List.of("committed", "duplicate", "conflict", "refused", "unknown", "invalid")) {
+            counter(
+                    "appends",
+                    "Appends from this node's clients, by answer",
+                    detail("traffic.appends." + answer),
+                    "answer",
+                    answer);
+        }
+        for (String outcome : List.of("answered", "failed")) {
+            counter(
+                    "reads",
+                    "Reads and key look-ups from this node's clients",
+                    detail("traffic.reads." + outcome),
+                    "outcome",
+                    outcome);
+        }
+        histogram(
+                "append_duration_seconds",
+                "From taking an append or a group to its answer, sampled",
+                "traffic.appendWaits");
+        histogram(
+                "read_duration_seconds",
+                "From taking a read to its answer, or to the head of a long one, sampled",
+                "traffic.readWaits");
+        counter("requests_shed", "Requests refused unread, since their connection had too much in flight", desk::shed);
+        gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
+        gauge("in_flight_bytes", "Held by requests and unwritten answers", desk::bytesInFlight);
+        gauge("append_queue_bytes", "Appends that wait for the sequencer", detail("waitingAppendBytes"));
+    }
+
+    private void addReplication() {
+        flag("ready", "Whether this node serves clients", NodeStatus::ready);
+        flag("is_leader", "Whether this node leads", status -> status.role() == NodeStatus.Role.LEADER);
+        flag("has_leader", "Whether this node knows a leader", status -> status.leader() != null);
+        gauge(
+                "term",
+                "The Raft term, which rises with every election",
+                () -> figures.status().term());
+        gauge(
+                "voters",
+                "Voters in the cluster",
+                () -> figures.status().members().stream().filter(Member::voter).count());
+        gauge("head_position", "The last committed position that this node has", this::head);
+        gauge(
+                "index_lag_events",
+                "Events that this node has, but has not yet indexed",
+                () -> Math.max(0, head() - figures.number("indexHead")));
+        gauge("replica_lag_events", "How far a read replica is behind", detail("tree.lagEvents"));
+    }
+
+    private void addDiskAndHealing() {
+        gauge("disk_free_bytes", "Free space for the data folder", () -> disk.freeBytes());
+        gauge("disk_size_bytes", "The size of the data folder's volume", () -> disk.totalBytes());
+        gauge(
+                "disk_troubled",
+                "Whether the disk is full, stalled or damaged",
+                () -> figures.find("disk") instanceof String state && !state.equals("fit") ? 1 : 0);
+        gauge("damaged_segments", "Segments with damage that is not yet repaired", detail("healing.damagedSegments"));
+        counter("repaired_entries", "Damaged entries fetched again", detail("healing.repairedEntries"));
+        counter(
+                "divergences",
+                "Times that this node's log differed from the majority's",
+                detail("healing.suffixesSetAside"));
+        counter("index_rebuilds", "Times that the index was thrown away", detail("indexRebuilds"));
+        counter("scrubbed_bytes", "Read in search of damage", detail("healing.scrubbedBytes"));
+    }
+
+    private void addJvm() {
+        List.of(
+                        new JvmMemoryMetrics(),
+                        new JvmThreadMetrics(),
+                        new ProcessorMetrics(),
+                        new FileDescriptorMetrics(),
+                        new UptimeMetrics())
+                .forEach(binder -> binder.bindTo(registry));
+        // Micrometer's own binder would allocate a report at every collection.
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            counter(
+                    "gc_seconds",
+                    "Time spent collecting garbage",
+                    () -> collector.getCollectionTime() / 1e3,
+                    "collector",
+                    collector.getName());
+        }
+    }
+
+    private long head() {
+        return figures.status().head().value();
+    }
+
+    private Supplier<Number> detail(String path) {
+        return () -> figures.number(path);
+    }
+
+    private void flag(String name, String help, Predicate<NodeStatus> test) {
+        gauge(name, help, () -> test.test(figures.status()) ? 1 : 0);
+    }
+
+    private void gauge(String name, String help, Supplier<Number> value) {
+        Gauge.builder("kestrel_" + name, value).description(help).register(registry);
+    }
+
+    private void counter(String name, String help, Supplier<Number> value, String... labels) {
+        FunctionCounter.builder("kestrel_" + name, this, _ -> value.get().doubleValue())
+                .description(help)
+                .tags(labels)
+                .register(registry);
+    }
+
+    private void histogram(String name, String help, String path) {
+        registry.getPrometheusRegistry().register(new WaitHistogram("kestrel_" + name, help, path, () -> figures));
+    }
+}

@@ -1,0 +1,41 @@
+// Surveys the cluster once a second, and hands what it hears to each part of the page.
+
+import { call, onSignIn, repeat } from "./api.js";
+import { Chart } from "./chart.js";
+import { byId } from "./dom.js";
+import { search, startEvents } from "./events.js";
+import { showHealth, showOverview } from "./overview.js";
+import { ratesBetween } from "./rates.js";
+
+const charts = [
+  new Chart(byId("appends"), [
+    { label: "committed", tone: "good", value: rates => rates.appends.committed },
+  ]),
+  new Chart(byId("latency"), [
+    { label: "median", tone: "blue", value: rates => rates.median },
+    { label: "99th percentile", tone: "accent", value: rates => rates.p99 },
+  ]),
+  new Chart(byId("conflicts"), [
+    { label: "conflicts", tone: "warn", value: rates => rates.appends.conflict },
+    { label: "refused or unknown", tone: "bad", value: rates => rates.appends.refused + rates.appends.unknown },
+  ]),
+];
+
+let previous = null;
+
+async function survey() {
+  // The nodes count when they are asked. The answer may then wait for a silent one.
+  const millis = performance.now();
+  const answer = await call("v1/cluster").catch(failure =>
+    failure.refused ? showHealth("needs a token", "warn") : showHealth("this node does not answer", "bad"));
+  document.querySelector("main").classList.toggle("stale", !answer);
+  const now = answer && { millis, nodes: answer.nodes };
+  const rates = now && previous ? ratesBetween(previous, now) : null;
+  previous = now;
+  charts.forEach(chart => chart.add(millis, rates));
+  if (now) showOverview(now.nodes, rates);
+}
+
+onSignIn(search);
+startEvents();
+repeat(1000, survey);

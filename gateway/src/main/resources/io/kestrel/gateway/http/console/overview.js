@@ -1,0 +1,89 @@
+// The heading, the members and the hottest tags. The first of `nodes` is the one that served the page.
+
+import { byId, cell, chip, element, numberCell, whole } from "./dom.js";
+
+const HOTTEST_SHOWN = 5;
+const ROLE_TONES = { leader: "accent", follower: "blue", candidate: "warn", replica: "quiet" };
+
+export function showOverview(nodes, rates) {
+  const leader = nodes.filter(node => node.role === "leader").sort((a, b) => b.term - a.term)[0];
+  const head = Math.max(...nodes.map(node => node.head));
+  const silent = nodes[0].members.filter(member => member.voter && !nodes.some(node => node.node === member.id));
+  const troubled = silent.length + nodes.filter(node => !node.ready || node.waitingFor).length;
+
+  if (!nodes[0].history) showHealth("not founded", "warn");
+  else if (!leader) showHealth("no leader", "bad");
+  else if (troubled) showHealth(`${troubled} of ${nodes.length + silent.length} nodes in trouble`, "warn");
+  else showHealth("healthy", "good");
+
+  showFacts(nodes[0], leader, head);
+  const rows = [...nodes.map(node => [node.node, memberRow(node, head, rates)]), ...silent.map(member => [member.id, silentRow(member)])];
+  rows.sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  byId("members").replaceChildren(...rows.map(([, row]) => row));
+  byId("repairs").replaceChildren(...nodes.flatMap(repairs));
+  showHottest(leader?.details.hottestTags ?? []);
+}
+
+export function showHealth(text, tone) {
+  byId("health").textContent = text;
+  byId("health").className = `pill ${tone}`;
+}
+
+function showFacts(self, leader, head) {
+  const facts = {
+    "Events": whole(head),
+    "Leader": leader?.node ?? "none",
+    "Term": whole((leader ?? self).term),
+    "Read replicas": whole((leader ?? self).details.tree.replicas),
+    "History": self.history?.slice(0, 8) ?? "none",
+    "Served by": self.node,
+  };
+  byId("facts").replaceChildren(...Object.entries(facts).map(([name, value]) =>
+    element("div", {}, element("dt", {}, name), element("dd", {}, value))));
+  document.title = `${self.node} · Kestrel`;
+}
+
+function memberRow(node, head, rates) {
+  return element("tr", {},
+    nameCell(node.node, node.members.find(member => member.id === node.node)),
+    cell(element("span", { class: `pill ${ROLE_TONES[node.role]}` }, node.role)),
+    numberCell(node.head),
+    numberCell(head - node.head),
+    numberCell(rates?.readsAt.get(node.node)),
+    numberCell(node.details.subscriptions),
+    stateCell(node, head));
+}
+
+function silentRow(member) {
+  return element("tr", {},
+    nameCell(member.id, member),
+    cell(element("span", { class: "pill bad" }, "silent")),
+    ...[1, 2, 3, 4].map(() => numberCell(null)),
+    element("td", { class: "bad" }, "does not answer"));
+}
+
+const nameCell = (id, member) => cell(element("b", {}, id), element("small", {}, member?.grpc ?? ""));
+
+function stateCell({ ready, waitingFor, details: { indexHead, healing } }, head) {
+  if (!ready && indexHead < head) {
+    return element("td", { class: "warn", title: waitingFor ?? "" },
+      element("progress", { max: head, value: indexHead }), `catching up, ${Math.floor(100 * indexHead / head)}%`);
+  }
+  if (waitingFor) return element("td", { class: "warn" }, `waiting: ${waitingFor}`);
+  if (healing.damagedSegments) return element("td", { class: "warn" }, `repairing, damaged segments left: ${healing.damagedSegments}`);
+  return cell(element("span", { class: "good" }, "ready"), element("small", {}, `${whole(healing.scrubbedBytes / 2 ** 20)} MiB checked`));
+}
+
+function repairs({ node, details: { healing, indexRebuilds } }) {
+  const lines = healing.reports.slice(-2);
+  if (healing.repairedEntries) lines.push(`Entries repaired since it started: ${whole(healing.repairedEntries)}.`);
+  if (indexRebuilds) lines.push(`Rebuilds of its index: ${indexRebuilds}.`);
+  return lines.map(line => element("li", {}, element("b", {}, node), " ", line));
+}
+
+function showHottest(tags) {
+  const rows = tags.slice(0, HOTTEST_SHOWN).map(({ tag, conflictsPerSecond, waiting }) =>
+    element("tr", {}, cell(chip("tag", tag)), numberCell(Math.ceil(conflictsPerSecond)), numberCell(waiting)));
+  if (!rows.length) rows.push(element("tr", {}, element("td", { class: "quiet", colspan: 3 }, "Nobody is competing.")));
+  byId("hottest").replaceChildren(...rows);
+}

@@ -1,0 +1,88 @@
+package io.kestrel.node.watch;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * A histogram of waits that times about a thousand calls a second, however many there are. It picks one call in {@code
+ * stride} at random and counts it {@code stride} times, so a quiet node times every call and a busy one stays unbiased.
+ */
+final class SampledTimer {
+    private static final long[] BOUNDS_MICROS = {
+        100,
+        250,
+        500,
+        1_000,
+        1_500,
+        2_500,
+        5_000,
+        7_500,
+        10_000,
+        15_000,
+        20_000,
+        30_000,
+        50_000,
+        100_000,
+        250_000,
+        500_000,
+        1_000_000,
+        2_500_000,
+        10_000_000
+    };
+    private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+    private static final int SAMPLES_PER_SECOND = 1000;
+
+    private final LongSupplier nanos;
+    private final AtomicLongArray counts = new AtomicLongArray(BOUNDS_MICROS.length + 1);
+    private final LongAdder sumMicros = new LongAdder();
+    private volatile int stride = 1;
+    private long windowStartNanos;
+    private long callsInWindow;
+
+    SampledTimer(LongSupplier nanos) {
+        this.nanos = nanos;
+        windowStartNanos = nanos.getAsLong();
+    }
+
+    /** Times {@code call} from now, if it is picked. */
+    void watch(CompletableFuture<?> call) {
+        int weight = stride;
+        if (weight > 1 && ThreadLocalRandom.current().nextInt(weight) != 0) return;
+        long startNanos = nanos.getAsLong();
+        adaptStride(startNanos, weight);
+        call.whenComplete((_, _) -> record((nanos.getAsLong() - startNanos) / 1000, weight));
+    }
+
+    /** The last count is of the waits beyond the last bound. */
+    Map<String, Object> details() {
+        return Map.of(
+                "boundsMicros", Arrays.stream(BOUNDS_MICROS).boxed().toList(),
+                "counts",
+                        IntStream.range(0, counts.length())
+                                .mapToObj(counts::get)
+                                .toList(),
+                "sumMicros", sumMicros.sum());
+    }
+
+    private synchronized void adaptStride(long nowNanos, int weight) {
+        callsInWindow += weight;
+        long elapsedNanos = nowNanos - windowStartNanos;
+        if (elapsedNanos < SECOND) return;
+        stride = (int) Math.max(1, (double) callsInWindow * SECOND / elapsedNanos / SAMPLES_PER_SECOND);
+        windowStartNanos = nowNanos;
+        callsInWindow = 0;
+    }
+
+    private void record(long micros, int weight) {
+        int found = Arrays.binarySearch(BOUNDS_MICROS, micros);
+        counts.addAndGet(found >= 0 ? found : -found - 1, weight);
+        sumMicros.add(micros * weight);
+    }
+}
