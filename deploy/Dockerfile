@@ -1,0 +1,17 @@
+# UNTESTED: there was no Docker engine where this was written.
+#
+#   ./kestrel dist && docker build -t kestrel -f deploy/Dockerfile dist
+#
+# Configure the node with KESTREL_* variables; compose.yml shows which.
+FROM eclipse-temurin:25-jre
+
+RUN useradd --system --uid 10001 kestrel && install -d -o kestrel -m 700 /var/lib/kestrel
+COPY kestrel /opt/kestrel/
+COPY lib /opt/kestrel/lib
+
+USER kestrel
+ENV PATH=/opt/kestrel:$PATH KESTREL_DATA=/var/lib/kestrel
+VOLUME /var/lib/kestrel
+EXPOSE 50051 50052 50053
+ENTRYPOINT ["kestrel"]
+CMD ["node"]
