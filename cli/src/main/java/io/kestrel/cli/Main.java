@@ -22,6 +22,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -37,7 +38,7 @@ import picocli.CommandLine.ScopeType;
 
         From a checkout of the sources:
           test     Check formatting, static analysis and layering, and run every test.
-          dist     Put a copy that needs only Java into dist/.
+          dist     Make dist/ and a release archive, which need only Java.
           jdk      Print the JDK that the launcher has chosen.
 
         Examples:
@@ -76,6 +77,9 @@ public final class Main {
             description = "Show this help.")
     boolean help;
 
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean version;
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -85,6 +89,10 @@ public final class Main {
     /** Runs one command and returns its exit code. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
         CommandLine kestrel = new CommandLine(new Main());
+        kestrel.getCommandSpec()
+                .version("kestrel "
+                        + Objects.requireNonNullElse(
+                                Main.class.getPackage().getImplementationVersion(), "(not packaged)"));
         commandsNeededFor(arguments).forEach(kestrel::addSubcommand);
         return execute(kestrel.setOut(out).setErr(err), arguments.length == 0 ? new String[] {"--help"} : arguments);
     }

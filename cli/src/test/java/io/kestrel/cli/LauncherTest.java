@@ -90,11 +90,15 @@ class LauncherTest {
 
     @Test
     void aDistributionRunsWithoutMavenOrSources() throws IOException {
+        write(checkout.resolve("pom.xml"), "<project>\n  <version>1.2</version>\n</project>\n");
         run(checkout, "dist");
         Path elsewhere = Files.move(checkout.resolve("dist"), dir.resolve("elsewhere"));
+        finish(new ProcessBuilder("tar", "-xzf", checkout + "/target/kestrel-1.2.tar.gz", "-C", dir.toString())
+                .start());
         script("tools/mvn", "exit 1");
 
         assertThat(run(elsewhere, "status").out()).contains("ran first");
+        assertThat(run(dir.resolve("kestrel"), "status").out()).contains("ran first");
     }
 
     private Run run(Path folder, String... arguments) throws IOException {

@@ -77,8 +77,11 @@ final class Demo {
         cluster.found();
         cluster.awaitReady();
         for (LocalNode node : cluster.nodes())
-            narrator.accept("  %s  pid %d  console at http://%s/"
-                    .formatted(node, node.pid(), node.spec().http()));
+            narrator.accept(
+                    "  %s  pid %d  %s".formatted(node, node.pid(), node.spec().grpc()));
+        // The leader's own console would die with it.
+        narrator.accept("Watch it in the console: http://"
+                + cluster.followers().getFirst().spec().http() + "/");
     }
 
     private void loseTheLeaderInARush(OnSale sale) {

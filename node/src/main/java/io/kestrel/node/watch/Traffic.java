@@ -5,9 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Counts the calls of this node's own clients. What other nodes forward is counted there, so the cluster's sum is exact. */
 public final class Traffic {
@@ -21,19 +18,16 @@ public final class Traffic {
     private final LongAdder readsFailed = new LongAdder();
     private final SampledTimer appendWaits = new SampledTimer(System::nanoTime);
     private final SampledTimer readWaits = new SampledTimer(System::nanoTime);
-    private final Consumer<List<AppendResult>> countAnswers = this::count;
-    private final BiConsumer<@Nullable Object, @Nullable Throwable> countRead =
-            (_, failure) -> (failure == null ? readsAnswered : readsFailed).increment();
 
     public CompletableFuture<List<AppendResult>> append(CompletableFuture<List<AppendResult>> answers) {
         appendWaits.watch(answers);
-        answers.thenAccept(countAnswers);
+        answers.thenAccept(this::count);
         return answers;
     }
 
     public <T> CompletableFuture<T> read(CompletableFuture<T> answer) {
         readWaits.watch(answer);
-        answer.whenComplete(countRead);
+        answer.whenComplete((_, failure) -> (failure == null ? readsAnswered : readsFailed).increment());
         return answer;
     }
 

@@ -1,6 +1,6 @@
 // A plot of the last minute, under the newest value of each series.
 
-import { element, shape, whole } from "./dom.js";
+import { element, figure, shape } from "./dom.js";
 
 const SPAN_MILLIS = 60_000;
 const LONGEST_STEP_MILLIS = 5000;
@@ -68,5 +68,3 @@ function roundedUp(value) {
   const unit = 10 ** Math.floor(Math.log10(value));
   return unit * [1, 2, 3, 4, 6, 8, 10].find(step => unit * step >= value);
 }
-
-const figure = value => value === null ? "–" : value > 0 && value < 10 ? value.toFixed(1) : whole(value);

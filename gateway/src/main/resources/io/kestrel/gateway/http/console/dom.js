@@ -11,6 +11,8 @@ export const cell = (...children) => element("td", {}, ...children);
 
 export const whole = value => Math.round(value).toLocaleString("en-US");
 
+export const figure = value => value === null ? "–" : value > 0 && value < 10 ? value.toFixed(1) : whole(value);
+
 export const numberCell = value => element("td", { class: "number" }, value == null ? "–" : whole(value));
 
 /** A name that searches for itself when clicked. */

@@ -1,8 +1,8 @@
 // The heading, the members and the hottest tags. The first of `nodes` is the one that served the page.
 
-import { byId, cell, chip, element, numberCell, whole } from "./dom.js";
+import { byId, cell, chip, element, figure, numberCell, whole } from "./dom.js";
 
-const HOTTEST_SHOWN = 5;
+const HOTTEST_SHOWN = 4;
 const ROLE_TONES = { leader: "accent", follower: "blue", candidate: "warn", replica: "quiet" };
 
 export function showOverview(nodes, rates) {
@@ -83,7 +83,7 @@ function repairs({ node, details: { healing, indexRebuilds } }) {
 
 function showHottest(tags) {
   const rows = tags.slice(0, HOTTEST_SHOWN).map(({ tag, conflictsPerSecond, waiting }) =>
-    element("tr", {}, cell(chip("tag", tag)), numberCell(Math.ceil(conflictsPerSecond)), numberCell(waiting)));
+    element("tr", {}, cell(chip("tag", tag)), element("td", { class: "number" }, figure(conflictsPerSecond)), numberCell(waiting)));
   if (!rows.length) rows.push(element("tr", {}, element("td", { class: "quiet", colspan: 3 }, "Nobody is competing.")));
   byId("hottest").replaceChildren(...rows);
 }
