@@ -194,6 +194,31 @@ class ReadReplicaTest extends RealProcessTest {
     }
 
     @Test
+    void aReplicaOfAnEarlierHistoryAndAVotersDiskAreRejected() {
+        startChain(1);
+        LocalNode replica = atDepth(1);
+        LocalNode voter = cluster.leader();
+        replica.stop();
+        voter.stop();
+        Path votersDisk = dir.resolve("voter");
+        Folders.copy(voter.dataDir(), votersDisk);
+        voter.wipe();
+        voter.start();
+        voter.await("running", _ -> true);
+        at(voter).handle().admin(PATIENCE).found();
+
+        replica.start();
+        assertThat(replica.awaitExit()).isEqualTo(1);
+        assertThat(replica.output()).contains("holds history", "Nothing was changed");
+
+        replica.wipe();
+        Folders.copy(votersDisk, replica.dataDir());
+        replica.start();
+        assertThat(replica.awaitExit()).isEqualTo(1);
+        assertThat(replica.output()).contains("belongs to node n1");
+    }
+
+    @Test
     void aClientThatKnowsOneVoterSubscribesAtAReplica() {
         startChain(1);
         LocalNode replica = atDepth(1);

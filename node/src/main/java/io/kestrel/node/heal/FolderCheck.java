@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
  */
 public record FolderCheck(int segments, Fingerprint last, List<String> problems, List<String> notes) {
     private static final List<String> CHECKED_FILES =
-            List.of("identity", "vote", "vote-copy", "checkpoint-a", "checkpoint-b");
+            List.of("identity", "vote", "vote-copy", "checkpoint-a", "checkpoint-b", "replica");
 
     /** @throws StartupException if it is no data folder, or is in use */
     public static FolderCheck of(Path folder, LongConsumer onBytesRead) throws IOException {

@@ -84,9 +84,11 @@ record StageResult(Stage stage, List<HostFindings> hosts, double leaderBytesPerS
         figures.put("p99Ms", p99Ms());
         for (String group : List.of(ServerProcess.CROWD, ServerProcess.SUBSCRIBERS, ServerProcess.LATENESS))
             figures.put(group + "P99Ms", waits(group).p99Ms());
-        figures.put("replicaLagP50Ms", replicaLag().percentileMs(50));
-        figures.put("replicaLagP99Ms", replicaLag().p99Ms());
-        figures.put("leaderMBPerSecond", leaderBytesPerSecond / 1e6);
+        if (!stage.faults()) {
+            figures.put("replicaLagP50Ms", replicaLag().percentileMs(50));
+            figures.put("replicaLagP99Ms", replicaLag().p99Ms());
+            figures.put("leaderMBPerSecond", leaderBytesPerSecond / 1e6);
+        }
         figures.put(
                 "nodesAtDepth",
                 nodes().collect(Collectors.groupingBy(HostFindings.Node::depth, TreeMap::new, Collectors.counting())));
