@@ -169,6 +169,7 @@ class ReadReplicaTest extends RealProcessTest {
         Path foreign = dir.resolve("foreign");
         try (LocalCluster other = LocalCluster.start(
                 ClusterOptions.in(dir.resolve("other")).nodes(1).replicas(1).light())) {
+            cluster = other;
             for (int seat = 0; seat < 20; seat++) committed(at(other.leader()).settle(sale("X" + seat, "mallory")));
             LocalNode theirs = other.replicas().getFirst();
             await("events on its disk", () -> detail(theirs, "healing", "agreedPosition") == 20);

@@ -54,7 +54,8 @@ final class Layout {
                 List.of(),
                 Stream.concat(jvmFlags.stream(), options.jvmFlags().stream()).toList(),
                 plan.nodeMain(),
-                options.nodeArguments());
+                Stream.concat(Stream.of("--insecure"), options.nodeArguments().stream())
+                        .toList());
         String voters = IntStream.range(0, FleetPlan.VOTERS)
                 .mapToObj(voter -> id(voter) + "=" + address(voter, 2))
                 .collect(Collectors.joining(","));
