@@ -44,10 +44,10 @@ public final class KestrelNode implements AutoCloseable {
         this.ordering = ordering;
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
         ReplicaFile.inspect(config);
-        lock = FolderLock.acquire(config.folder());
+        lock = Room.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
         try {
             synchronized (this) {
-                assembly = Assembly.start(config, ordering, incidents, this::refetchAfter, Long.MAX_VALUE);
+                assembly = assemble(Long.MAX_VALUE);
             }
         } catch (RuntimeException failure) {
             Assembly.closeAll(new ArrayDeque<>(List.of(lock)));
@@ -75,6 +75,12 @@ public final class KestrelNode implements AutoCloseable {
         Assembly.closeAll(new ArrayDeque<>(List.of(lock)));
     }
 
+    private Assembly assemble(long keepThroughIndex) {
+        return Room.awaitFor(
+                config.folder(),
+                () -> Assembly.start(config, ordering, incidents, this::refetchAfter, keepThroughIndex));
+    }
+
     private void refetchAfter(long index) {
         if (!replacing.compareAndSet(false, true)) return;
         Thread.ofPlatform().name("kestrel-refetch").start(() -> reassemble(index));
@@ -86,7 +92,7 @@ public final class KestrelNode implements AutoCloseable {
             assembly.close();
             replacing.set(false);
             incidents.suffixSetAside();
-            assembly = Assembly.start(config, ordering, incidents, this::refetchAfter, keepThroughIndex);
+            assembly = assemble(keepThroughIndex);
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);
         }
