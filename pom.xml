@@ -23,6 +23,8 @@
     <module>examples/tickets</module>
     <module>lab</module>
     <module>cli</module>
+    <module>integrations/junit</module>
+    <module>integrations/axon</module>
   </modules>
 
   <properties>

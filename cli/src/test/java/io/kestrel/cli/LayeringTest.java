@@ -99,6 +99,17 @@ class LayeringTest {
     }
 
     @Test
+    void onlyTheMakerOfCertificatesKnowsBouncyCastle() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages("lab.secrets"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.bouncycastle..")
+                .check(KESTREL);
+    }
+
+    @Test
     void theSequencerHasNoIoThreadsOrClock() {
         noClasses()
                 .that()

@@ -1,0 +1,123 @@
+package io.kestrel.axon;
+
+import io.kestrel.client.AsyncClient;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.axonframework.common.infra.ComponentDescriptor;
+import org.axonframework.eventsourcing.eventstore.AppendCondition;
+import org.axonframework.eventsourcing.eventstore.EventStorageEngine;
+import org.axonframework.eventsourcing.eventstore.GlobalIndexPosition;
+import org.axonframework.eventsourcing.eventstore.SourcingCondition;
+import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
+import org.axonframework.messaging.core.MessageStream;
+import org.axonframework.messaging.core.unitofwork.ProcessingContext;
+import org.axonframework.messaging.eventhandling.EventMessage;
+import org.axonframework.messaging.eventhandling.conversion.EventConverter;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
+import org.axonframework.messaging.eventstreaming.StreamingCondition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores Axon's events in Kestrel. A tracking token and a consistency marker both hold a Kestrel position: that of the
+ * last event that has been seen.
+ */
+public final class KestrelEventStorageEngine implements EventStorageEngine {
+    /** Axon runs handlers wherever a future completes. They may block, which the client's event loop must not. */
+    static final Executor HANDLERS =
+            task -> Thread.ofVirtual().name("kestrel-axon").start(task);
+
+    private final AsyncClient client;
+    private final Translation translation;
+
+    /** @param converter turns payloads into bytes. They come back as bytes, for Axon to convert as handlers need. */
+    public KestrelEventStorageEngine(KestrelClient client, EventConverter converter) {
+        this.client = client.async();
+        this.translation = new Translation(converter);
+    }
+
+    /** Nothing is sent until the transaction commits, which is when the condition is checked. */
+    @Override
+    public CompletableFuture<AppendTransaction<?>> appendEvents(
+            AppendCondition condition, @Nullable ProcessingContext context, List<TaggedEventMessage<?>> events) {
+        try {
+            List<Event> translated = events.stream().map(translation::toKestrel).toList();
+            return CompletableFuture.completedFuture(new Transaction(client, translated, condition));
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public MessageStream<EventMessage> source(SourcingCondition condition, @Nullable ProcessingContext context) {
+        // Axon counts from 0, so the first index that it wants is the last position that it does not.
+        Position after = Position.of(Math.max(0, GlobalIndexPosition.toIndex(condition.start())));
+        return PagedStream.of(new History(client, Translation.query(condition.criteria()), after));
+    }
+
+    @Override
+    public MessageStream<EventMessage> stream(StreamingCondition condition, @Nullable ProcessingContext context) {
+        Query query = Translation.query(condition.criteria());
+        return PagedStream.of(
+                new LiveEvents(positionOf(condition.position()).thenApply(after -> client.subscribe(query, after))));
+    }
+
+    @Override
+    public CompletableFuture<TrackingToken> firstToken(@Nullable ProcessingContext context) {
+        return CompletableFuture.completedFuture(Translation.token(Position.START));
+    }
+
+    @Override
+    public CompletableFuture<TrackingToken> latestToken(@Nullable ProcessingContext context) {
+        return head().thenApplyAsync(Translation::token, HANDLERS);
+    }
+
+    /** Goes by the time of commit, which never decreases along the log as the times in Axon's messages may. */
+    @Override
+    public CompletableFuture<TrackingToken> tokenAt(Instant at, @Nullable ProcessingContext context) {
+        Instant moment = at.truncatedTo(ChronoUnit.MILLIS);
+        return head().thenCompose(head -> lastBefore(moment, 0, head.value()))
+                .thenApplyAsync(Translation::token, HANDLERS);
+    }
+
+    @Override
+    public void describeTo(ComponentDescriptor descriptor) {
+        descriptor.describeProperty("lastSeen", client.lastSeen().value());
+    }
+
+    private CompletableFuture<Position> head() {
+        return client.read(Read.of()).thenApply(ReadResult::head);
+    }
+
+    private CompletableFuture<Position> positionOf(@Nullable TrackingToken token) {
+        if (TrackingToken.LATEST.equals(token)) return head();
+        long position = token == null ? 0 : token.position().orElse(0);
+        return CompletableFuture.completedFuture(Position.of(Math.max(0, position)));
+    }
+
+    /** A binary search. Every event through {@code low} is earlier than the moment, and none after {@code high} is. */
+    private CompletableFuture<Position> lastBefore(Instant moment, long low, long high) {
+        if (low >= high) return CompletableFuture.completedFuture(Position.of(high));
+        long middle = low + (high - low) / 2;
+        Read next = Read.of(
+                        Selection.events(Query.ALL).after(Position.of(middle)).limit(1))
+                .with(Consistency.atLeast(Position.of(high)));
+        return client.read(next).thenCompose(result -> {
+            StoredEvent event = result.first().events().getFirst();
+            return event.timestamp().isBefore(moment)
+                    ? lastBefore(moment, event.position().value(), high)
+                    : lastBefore(moment, low, middle);
+        });
+    }
+}

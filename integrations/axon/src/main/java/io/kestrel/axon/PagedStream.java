@@ -1,0 +1,94 @@
+package io.kestrel.axon;
+
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import org.axonframework.messaging.core.MessageStream;
+import org.axonframework.messaging.eventhandling.EventMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Holds one page, and asks for the next when that has been taken, so a slow handler piles nothing up. */
+final class PagedStream implements MessageStream<EventMessage> {
+    private final Pages pages;
+    private final Queue<Entry<EventMessage>> waiting = new ArrayDeque<>();
+    private Runnable callback = () -> {};
+    private @Nullable Throwable failure;
+    private boolean ended;
+
+    private PagedStream(Pages pages) {
+        this.pages = pages;
+    }
+
+    static PagedStream of(Pages pages) {
+        var stream = new PagedStream(pages);
+        stream.fetch();
+        return stream;
+    }
+
+    @Override
+    public synchronized Optional<Entry<EventMessage>> next() {
+        Entry<EventMessage> entry = waiting.poll();
+        if (entry != null && waiting.isEmpty() && !ended) fetch();
+        return Optional.ofNullable(entry);
+    }
+
+    @Override
+    public synchronized Optional<Entry<EventMessage>> peek() {
+        return Optional.ofNullable(waiting.peek());
+    }
+
+    @Override
+    public synchronized boolean hasNextAvailable() {
+        return !waiting.isEmpty();
+    }
+
+    @Override
+    public synchronized boolean isCompleted() {
+        return ended && waiting.isEmpty();
+    }
+
+    @Override
+    public synchronized Optional<Throwable> error() {
+        return Optional.ofNullable(failure);
+    }
+
+    @Override
+    public void setCallback(Runnable onChange) {
+        synchronized (this) {
+            callback = onChange;
+            if (waiting.isEmpty() && !ended) return;
+        }
+        onChange.run();
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            ended = true;
+            waiting.clear();
+        }
+        pages.close();
+    }
+
+    /** Never inline, so that the callback never runs under this stream's lock. */
+    private void fetch() {
+        pages.next().whenCompleteAsync(this::receive, KestrelEventStorageEngine.HANDLERS);
+    }
+
+    private void receive(Pages.@Nullable Page page, @Nullable Throwable error) {
+        Runnable onChange;
+        synchronized (this) {
+            if (ended) return;
+            ended = page == null || page.last();
+            if (page != null) waiting.addAll(page.entries());
+            else failure = error instanceof CompletionException ? error.getCause() : error;
+            if (waiting.isEmpty() && !ended) {
+                fetch();
+                return;
+            }
+            onChange = callback;
+        }
+        onChange.run();
+    }
+}

@@ -1,0 +1,97 @@
+package io.kestrel.axon;
+
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.StoredEvent;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.axonframework.eventsourcing.eventstore.EventStoreException;
+import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
+import org.axonframework.messaging.core.Context;
+import org.axonframework.messaging.core.MessageStream;
+import org.axonframework.messaging.core.MessageType;
+import org.axonframework.messaging.core.QualifiedName;
+import org.axonframework.messaging.core.SimpleEntry;
+import org.axonframework.messaging.eventhandling.EventMessage;
+import org.axonframework.messaging.eventhandling.GenericEventMessage;
+import org.axonframework.messaging.eventhandling.conversion.EventConverter;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.GlobalSequenceTrackingToken;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
+import org.axonframework.messaging.eventstreaming.EventCriteria;
+import org.axonframework.messaging.eventstreaming.Tag;
+
+/** Axon's events and criteria in Kestrel's terms, and back. */
+final class Translation {
+    private static final String RESERVED = "axon:";
+    private static final String ID = RESERVED + "id";
+    private static final String VERSION = RESERVED + "version";
+    private static final String TIME = RESERVED + "time";
+
+    private final EventConverter converter;
+
+    Translation(EventConverter converter) {
+        this.converter = converter;
+    }
+
+    Event toKestrel(TaggedEventMessage<?> tagged) {
+        EventMessage message = tagged.event();
+        Map<String, String> metadata = new HashMap<>();
+        message.metadata().forEach((name, value) -> {
+            if (name.startsWith(RESERVED))
+                throw new EventStoreException("The metadata name " + name + " is reserved. Choose another.");
+            if (value != null) metadata.put(name, value);
+        });
+        metadata.put(ID, message.identifier());
+        metadata.put(VERSION, message.type().version());
+        metadata.put(TIME, message.timestamp().toString());
+
+        byte[] payload = converter.convertPayload(message, byte[].class);
+        Data data = payload == null ? Data.EMPTY : Data.copyOf(payload);
+        return Event.of(message.type().name(), tags(tagged.tags()), data).withMetadata(metadata);
+    }
+
+    /** Also takes events that other clients wrote. */
+    static MessageStream.Entry<EventMessage> toAxon(StoredEvent stored) {
+        Event event = stored.event();
+        Map<String, String> metadata = new HashMap<>(event.metadata());
+        String id = Objects.requireNonNullElse(
+                metadata.remove(ID),
+                Objects.toString(event.id(), "kestrel-" + stored.position().value()));
+        String version = Objects.requireNonNullElse(metadata.remove(VERSION), MessageType.DEFAULT_VERSION);
+        String time = metadata.remove(TIME);
+        EventMessage message = new GenericEventMessage(
+                id,
+                new MessageType(event.type(), version),
+                event.data().toByteArray(),
+                metadata,
+                time == null ? stored.timestamp() : Instant.parse(time));
+        return new SimpleEntry<>(message, Context.with(TrackingToken.RESOURCE_KEY, token(stored.position())));
+    }
+
+    static TrackingToken token(Position lastSeen) {
+        return new GlobalSequenceTrackingToken(lastSeen.value());
+    }
+
+    /** No criteria, like no items, match everything. */
+    static Query query(EventCriteria criteria) {
+        if (!criteria.hasCriteria()) return Query.ALL;
+        return new Query(criteria.flatten().stream()
+                .map(criterion -> new Query.Item(
+                        criterion.types().stream().map(QualifiedName::name).toList(), tags(criterion.tags())))
+                .toList());
+    }
+
+    /** As {@code key:value}. A colon in the key is escaped, so that two tags never become one. */
+    private static List<String> tags(Set<Tag> tags) {
+        return tags.stream()
+                .map(tag -> tag.key().replace("%", "%25").replace(":", "%3A") + ":" + tag.value())
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,172 @@
+package io.kestrel.axon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+import org.axonframework.eventsourcing.eventstore.AppendCondition;
+import org.axonframework.eventsourcing.eventstore.AppendEventsTransactionRejectedException;
+import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
+import org.axonframework.eventsourcing.eventstore.GenericTaggedEventMessage;
+import org.axonframework.eventsourcing.eventstore.SourcingCondition;
+import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
+import org.axonframework.messaging.core.FluxUtils;
+import org.axonframework.messaging.core.MessageStream;
+import org.axonframework.messaging.core.MessageType;
+import org.axonframework.messaging.eventhandling.EventMessage;
+import org.axonframework.messaging.eventhandling.GenericEventMessage;
+import org.axonframework.messaging.eventstreaming.EventCriteria;
+import org.axonframework.messaging.eventstreaming.StreamingCondition;
+import org.axonframework.messaging.eventstreaming.Tag;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import reactor.core.publisher.Flux;
+
+/** What Axon's suite leaves open. */
+@SuppressWarnings("NullAway.Init")
+class EngineTest {
+    private static ThreeNodes nodes;
+
+    private final KestrelEventStorageEngine engine = nodes.engine();
+    private final Tag seat = new Tag("seat", UUID.randomUUID().toString());
+    private final EventCriteria ofSeat = EventCriteria.havingTags(seat);
+
+    @BeforeAll
+    static void startNodes() throws IOException {
+        nodes = ThreeNodes.start();
+    }
+
+    @AfterAll
+    static void stopNodes() {
+        nodes.close();
+    }
+
+    @Test
+    void aLongHistoryEndsWhereItBeganSoALateEventConflicts() {
+        int count = 2 * History.PAGE_EVENTS + 1;
+        append(
+                AppendCondition.none(),
+                IntStream.range(0, count).mapToObj(i -> event("Held", seat)).toList());
+        MessageStream<EventMessage> history = engine.source(SourcingCondition.conditionFor(ofSeat), null);
+        Awaitility.await().atMost(ThreeNodes.PATIENCE).until(history::hasNextAvailable);
+
+        append(AppendCondition.none(), List.of(event("Sold", seat)));
+
+        List<MessageStream.Entry<EventMessage>> entries = all(FluxUtils.of(history));
+        assertThat(entries).hasSize(count + 1);
+        ConsistencyMarker marker = entries.getLast().getResource(ConsistencyMarker.RESOURCE_KEY);
+        assertThatThrownBy(() ->
+                        append(AppendCondition.withCriteria(ofSeat).withMarker(marker), List.of(event("Sold", seat))))
+                .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+    }
+
+    @Test
+    void aMarkerCoversTheLastEventSeenAndNoMore() {
+        AppendCondition condition = AppendCondition.withCriteria(ofSeat);
+        ConsistencyMarker first = append(condition, List.of(event("Held", seat)));
+        append(condition.withMarker(first), List.of(event("Sold", seat)));
+
+        assertThatThrownBy(() -> append(condition.withMarker(first), List.of(event("Sold", seat))))
+                .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+    }
+
+    @Test
+    void criteriaKeepTypesAndTagsApart() {
+        var colonInKey = new Tag("a:b", seat.value());
+        var colonInValue = new Tag("a", "b:" + seat.value());
+        append(
+                AppendCondition.none(),
+                List.of(
+                        event("Held", seat),
+                        event("Sold", seat),
+                        event("Key", colonInKey),
+                        event("Value", colonInValue)));
+
+        assertThat(typesOf(EventCriteria.havingTags(seat)
+                        .andBeingOneOfTypes("Sold")
+                        .or(EventCriteria.havingTags(colonInKey))))
+                .containsExactly("Sold", "Key");
+    }
+
+    @Test
+    void aRolledBackTransactionWritesNothingAndAnotherClientsEventIsRead() {
+        var transaction = engine.appendEvents(AppendCondition.none(), null, event("Sold", seat))
+                .join();
+        transaction.rollback(null);
+        assertThat(transaction.commit(null)).isCompletedExceptionally();
+        nodes.client().append(Append.of(Event.of("Foreign", "seat:" + seat.value())));
+
+        assertThat(typesOf(ofSeat)).containsExactly("Foreign");
+    }
+
+    @Test
+    void aTokenForAMomentLiesJustBeforeTheFirstEventOfThatMoment() {
+        for (int i = 0; i < 20; i++) append(AppendCondition.none(), List.of(event("Held", seat), event("Sold", seat)));
+        List<StoredEvent> log = nodes.client()
+                .read(Read.of(Selection.events(Query.ALL)))
+                .first()
+                .events();
+
+        for (Instant moment :
+                log.stream().map(StoredEvent::timestamp).distinct().toList()) {
+            long earlier = log.stream()
+                    .filter(event -> event.timestamp().isBefore(moment))
+                    .count();
+            assertThat(engine.tokenAt(moment, null).join().position()).hasValue(earlier);
+        }
+    }
+
+    @Test
+    void aStreamMissesNothingWhenEveryNodeIsKilledInTurn() {
+        MessageStream<EventMessage> stream = engine.stream(
+                StreamingCondition.conditionFor(engine.latestToken(null).join(), ofSeat), null);
+
+        nodes.cluster().nodes().forEach(node -> {
+            node.kill();
+            append(AppendCondition.none(), List.of(event(node.id(), seat)));
+            node.start();
+            nodes.cluster().awaitReady();
+        });
+
+        assertThat(all(FluxUtils.of(stream).take(3)))
+                .map(entry -> entry.message().type().name())
+                .containsExactly("n1", "n2", "n3");
+    }
+
+    private List<String> typesOf(EventCriteria criteria) {
+        List<MessageStream.Entry<EventMessage>> entries =
+                all(FluxUtils.of(engine.source(SourcingCondition.conditionFor(criteria), null)));
+        return entries.subList(0, entries.size() - 1).stream()
+                .map(entry -> entry.message().type().name())
+                .toList();
+    }
+
+    private ConsistencyMarker append(AppendCondition condition, List<? extends TaggedEventMessage<?>> events) {
+        return (ConsistencyMarker) engine.appendEvents(condition, null, List.<TaggedEventMessage<?>>copyOf(events))
+                .join()
+                .commit(null)
+                .join();
+    }
+
+    private static TaggedEventMessage<EventMessage> event(String type, Tag tag) {
+        return new GenericTaggedEventMessage<>(new GenericEventMessage(new MessageType(type), "payload"), Set.of(tag));
+    }
+
+    private static <T> List<T> all(Flux<T> flux) {
+        return Objects.requireNonNull(flux.collectList().block(ThreeNodes.PATIENCE));
+    }
+}

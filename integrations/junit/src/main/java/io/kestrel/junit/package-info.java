@@ -1,0 +1,2 @@
+/** A real node inside a test: see {@link io.kestrel.junit.WithKestrel}. */
+package io.kestrel.junit;
