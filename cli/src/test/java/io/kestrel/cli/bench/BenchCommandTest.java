@@ -53,6 +53,14 @@ class BenchCommandTest {
     }
 
     @Test
+    void aSecureRunPassesItsAudit() throws IOException {
+        JsonNode result = bench("onsale --secure --no-floor --nodes 1 --scale 0.002 --warm-up 1 --seconds 2");
+
+        assertThat(result.get("committedPerSecond").asDouble()).isPositive();
+        assertThat(result.get("subscriberLagP99Ms").asDouble()).isPositive();
+    }
+
+    @Test
     void failoverMeasuresThePauseThatAFrozenLeaderCauses() throws IOException {
         JsonNode result = bench("failover --scale 0.002 --warm-up 1 --faults pause --times 1");
 

@@ -20,7 +20,7 @@ class AxonSuiteTest extends StorageEngineTestSuite<KestrelEventStorageEngine> {
     protected KestrelEventStorageEngine buildStorageEngine() throws IOException {
         nodes = ThreeNodes.start();
         // Some of the suite's waits are half a second, which is no time for connecting and loading classes.
-// The log must stay empty, so this append names a position that does not exist.
+        // The log must stay empty, so this append names a position that does not exist.
         nodes.client().append(Append.of(Event.of("Never")).onlyIf(Clause.noneAfter(Query.ALL, Position.of(1))));
         nodes.client().count(Query.ALL);
         return nodes.engine();

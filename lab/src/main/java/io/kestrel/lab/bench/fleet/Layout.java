@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.fleet;
 
 import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.cluster.ClusterException;
 import io.kestrel.lab.cluster.FreePorts;
 import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.NodeHttp;
@@ -21,6 +22,8 @@ final class Layout {
 
     Layout(FleetPlan plan, BenchOptions options, Path folder) {
         this.plan = plan;
+        if (options.secure())
+            throw new ClusterException("This scenario cannot run with TLS and tokens. Leave out --secure.");
         this.options = options;
         this.folder = folder;
         for (int i = 0; i < 3 * (FleetPlan.VOTERS + plan.replicas()); i++)

@@ -1,0 +1,46 @@
+# Locking the doors
+
+**The problem.** Every port was open to whoever could reach it. The lock must not slow a path that takes 120,000 appends a
+second over a few hundred long-lived streams, and those streams are also why checking a token only when a call begins is
+not enough: a revoked token would work for days.
+
+## Where tokens live
+
+| Option | For | Against |
+|---|---|---|
+| In the replicated log | One change reaches every node | `init`, `vouch` and `status` are needed exactly when there is no log or no majority. A restore would bring revoked tokens back. |
+| Signed tokens that expire | No list | Revoking needs a list after all, and expiry trusts clocks |
+| **A file on each node** | Works in every state; deployment tools already copy files | A node that misses the copy keeps the old list |
+
+A secret is 256 random bits, so plain SHA-256 is enough, and a slow hash would only give strangers a way to burn processor
+time. All calls with one token share a `Pass`, and reloading the file writes to it. A request on an open stream therefore
+pays for volatile reads only. An HTTP request or a new gRPC call pays for one hash.
+
+A revoked stream ends as *unavailable*, not *unauthenticated*. The client then reconnects as after any failure, and either
+shows the token's successor or is refused for good. One rule gives both rotation and revocation.
+
+## TLS
+
+Client ports use Netty, so BoringSSL plugs in, with the JDK as a fallback that a test also runs. Peers use blocking
+sockets, and so the JDK's TLS. The two were not timed against each other here.
+
+TLS is layered over a plain socket, and it is the plain socket that is closed. The first plan was to have `Sockets` hand
+out `SSLSocket`s, but closing one waits for a blocked writer, and the thread that closes silent links is the one that times
+every peer call. One frozen peer would have stopped them all.
+
+Membership is a URI in the certificate, not just the authority's signature, because a company's authority signs much else.
+It is not checked against the list of voters: replicas and joining nodes are in no such list.
+
+## Floods
+
+A cap on connections bounds memory, but hands the node to whoever fills it first. A cap for each address fails behind a
+proxy. So connections without a token are counted apart, by bytes, and when they overflow the oldest from the heaviest
+address goes. A real client is a stranger for one round trip or two, and is hard to push out in that time.
+
+Reading the doors for this found two holes that had nothing to do with tokens: an unfinished URL could hold 256 KiB outside
+every budget, and a gRPC call that never sent its message was free. Both are now charged to their connection.
+
+## A wrong turn
+
+The first version took the token as a Basic password too, so that a browser would ask for it. But a browser then adds it to
+requests that other pages cause. The console asks for the token itself, and only Bearer is accepted.
