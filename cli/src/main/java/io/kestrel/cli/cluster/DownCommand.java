@@ -13,7 +13,11 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "down",
-        description = {"Stop the cluster that 'up' started.", "Its data stays, and 'up' resumes it."})
+        description = {"Stop the cluster that 'up' started.", "Its data stays, and 'up' resumes it."},
+        footer = """
+
+        Example:
+          kestrel down --dir trial""")
 public final class DownCommand implements Runnable {
     @Option(names = "--dir", paramLabel = "DIR", description = "The folder given to 'up'. Default: ./data.")
     Path dir = Path.of(UpCommand.DEFAULT_DIR);

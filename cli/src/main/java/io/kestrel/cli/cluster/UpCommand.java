@@ -216,7 +216,7 @@ public final class UpCommand implements Callable<Integer> {
         var table = new Table("NODE", "GRPC", "HTTP", "PID", "LOG");
         for (LocalNode node : cluster.nodes())
             table.add(node.id(), node.spec().grpc(), node.spec().http(), node.pid(), node.logFile());
-        return table + "\nThe console is at http://"
+        return table + "\nThe console is at " + (cluster.secrets().isPresent() ? "https://" : "http://")
                 + cluster.nodes().getFirst().spec().http() + "/\nready";
     }
 

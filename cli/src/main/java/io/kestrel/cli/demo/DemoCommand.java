@@ -30,7 +30,12 @@ import picocli.CommandLine.Option;
         description = {
             "Run an on-sale, kill the leader, and audit the rules.",
             "It starts three nodes in a temporary folder, sizes the sale to this machine, and cleans up after itself."
-        })
+        },
+        footer = """
+
+        Examples:
+          kestrel demo
+          kestrel demo --seconds 120     leaves time to look at the console""")
 public final class DemoCommand implements Callable<Integer> {
     /** The nodes and the buyers share the cores. This leaves them room, as the demo is not a benchmark. */
     private static final int APPENDS_PER_CORE = 500;

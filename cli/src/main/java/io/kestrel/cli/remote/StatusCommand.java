@@ -22,6 +22,10 @@ import picocli.CommandLine.Mixin;
         description = "Show each node's role, how far it is, and what it waits for.",
         footer = """
 
+        Examples:
+          kestrel status --connect 10.0.0.1:50051
+          kestrel status --json
+
         Exit codes:
           0 there is a leader, 4 there is none""")
 public final class StatusCommand implements Callable<Integer> {

@@ -1,15 +1,19 @@
 package io.kestrel.cli.torture;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.Output;
 import io.kestrel.lab.check.Verdict;
 import io.kestrel.lab.torture.Fault;
 import io.kestrel.lab.torture.Torture;
 import io.kestrel.lab.torture.TortureOptions;
 import io.kestrel.lab.torture.load.Target;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -89,17 +94,29 @@ public final class TortureCommand implements Callable<Integer> {
     @Nullable
     Path recheck;
 
+    @Mixin
+    Output output = new Output();
+
     @Spec
     CommandSpec command;
 
     @Override
     public Integer call() throws IOException {
         Verdict verdict = recheck != null ? recheck(recheck) : run();
-        PrintWriter out = command.commandLine().getOut();
-        out.println();
-        out.println(verdict.report());
-        out.println(verdict.passed() ? "No promise was broken." : "BROKEN: " + verdict.broken());
+        output.result(() -> describe(verdict), () -> toJson(verdict));
         return verdict.passed() ? ExitCode.OK : ExitCode.FAILED;
+    }
+
+    private static String describe(Verdict verdict) {
+        return "\n" + verdict.report() + "\n"
+                + (verdict.passed() ? "No promise was broken." : "BROKEN: " + verdict.broken());
+    }
+
+    private static JsonNode toJson(Verdict verdict) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode().put("passed", verdict.passed());
+        ArrayNode broken = json.putArray("broken");
+        verdict.broken().forEach(promise -> broken.add(promise.name()));
+        return json.put("report", verdict.report());
     }
 
     private Verdict run() throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.ExitCode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.cluster.ClusterOptions;
 import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.cluster.LocalNode;
@@ -20,10 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class BackupTest extends RealProcessTest {
+class BackupTest extends SecureProcessTest {
     @Test
     void aBackupTakenUnderLoadFoundsANewClusterWithTheSameEvents() {
         start(3);
@@ -173,6 +175,27 @@ class BackupTest extends RealProcessTest {
         cluster.startAll();
         assertThat(node.awaitExit()).isEqualTo(ExitCode.FAILED);
         assertThat(node.output()).contains("did not finish");
+    }
+
+    @Test
+    void onlyAnAdminMayTakeABackup() {
+        startSecure(1);
+        committed(clientWith(() -> secrets().secret(Grant.APPEND)).append(sale("A1", "ada")));
+        Function<Grant, CommandRun> backUpWith = grant -> CommandRun.of(
+                "backup",
+                backup(),
+                "--connect",
+                first().spec().grpc(),
+                "--timeout",
+                "120",
+                "--ca",
+                secrets().authority().toString(),
+                "--token-file",
+                secrets().secretFile(grant).toString());
+
+        assertThat(backUpWith.apply(Grant.READ).endedWith(ExitCode.INVALID).err())
+                .contains("admin");
+        assertThat(backUpWith.apply(Grant.ADMIN).succeeded().out()).contains("holds 1 events");
     }
 
     private String backup() {

@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.KestrelClient;
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.Data;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The console in a real browser. It leaves screenshots in {@code target/}. */
-class ConsoleTest extends RealProcessTest {
+class ConsoleTest extends SecureProcessTest {
     private static final String POSITIONS = "#events td:first-child";
 
     @Test
@@ -85,6 +86,22 @@ class ConsoleTest extends RealProcessTest {
         assertThat(browser.texts("#events summary")).containsExactly(markup);
         assertThat(browser.texts("main img, main script")).isEmpty();
         assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
+    void aLockedNodeShowsNothingUntilItIsGivenAToken() {
+        Browser browser = closedAfterwards(new Browser());
+        startSecure(1);
+        committed(clientWith(() -> secrets().secret(Grant.APPEND)).append(sale("A1", "ada")));
+        browser.open("https://" + first().spec().http());
+        browser.awaitText("#health", "needs a token");
+        browser.enter("#token", "a-guess");
+        browser.awaitText("#found", "does not grant read");
+        assertThat(browser.texts("#members tr, #events tr")).isEmpty();
+
+        browser.enter("#token", secrets().secret(Grant.READ));
+        browser.awaitText("#health", "healthy");
+        awaitPositions(browser, 1);
     }
 
     private static void awaitPositions(Browser browser, int... positions) {

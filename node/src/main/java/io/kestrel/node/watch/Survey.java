@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** Asks the other members for their status, so that a browser needs to reach and trust only one node. */
 public final class Survey {
     private static final Duration TIMEOUT = Duration.ofMillis(750);
+    private static final int MOST_REPLICAS = 8;
 
     private final PeerNetwork network;
     private final Supplier<NodeStatus> ownStatus;
@@ -35,8 +36,7 @@ public final class Survey {
         NodeStatus own = ownStatus.get();
         // Of a larger fleet the members are a random sample, and asking each new one would end in a connection to them
         // all.
-        boolean withReplicas =
-                own.members().stream().filter(member -> !member.voter()).count() >= replicasInCluster(own);
+        boolean withReplicas = replicasInCluster(own) <= MOST_REPLICAS;
         List<CompletableFuture<Optional<NodeStatus>>> calls = own.members().stream()
                 .filter(member -> !member.id().equals(own.node())
                         && !member.peerAddress().isEmpty()
