@@ -1,5 +1,6 @@
 package io.kestrel.lab.cluster;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -36,10 +37,9 @@ public final class JvmFlags {
         List<String> flags = new ArrayList<>(required());
         flags.add("-Xms" + heapMib + "m");
         flags.add("-Xmx" + heapMib + "m");
-        flags.add("-XX:+UseG1GC");
-        flags.add("-XX:MaxGCPauseMillis=10");
         flags.add("-XX:ParallelGCThreads=" + collectorThreads);
-        if (hasHugePages()) flags.add("-XX:+UseTransparentHugePages");
+        flags.add("-XX:ConcGCThreads=" + Math.max(1, collectorThreads / 2));
+        flags.addAll(withoutPauses());
         return List.copyOf(flags);
     }
 
@@ -55,9 +55,8 @@ public final class JvmFlags {
     /** For a benchmark's driver, whose own pauses would count as the store's waits. */
     public static List<String> forMeasuring() {
         List<String> flags = new ArrayList<>(required());
-        flags.addAll(List.of("-XX:InitialRAMPercentage=4", "-XX:MaxRAMPercentage=25", "-XX:+UseZGC"));
-        // Left alone, ZGC would spread over the whole heap, and the first touch of each page is slow.
-        flags.add("-XX:SoftMaxHeapSize=" + Math.min(memoryMib() / 8, 6144) + "m");
+        flags.addAll(List.of("-Xms" + Math.min(memoryMib() / 16, 8192) + "m", "-XX:MaxRAMPercentage=25"));
+        flags.addAll(withoutPauses());
         return List.copyOf(flags);
     }
 
@@ -83,6 +82,29 @@ public final class JvmFlags {
                 "-Dio.netty.allocator.maxOrder=5",
                 "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=5"));
         return List.copyOf(flags);
+    }
+
+    /** See journal/tail-latency.md for what each of these was worth. */
+    private static List<String> withoutPauses() {
+        List<String> flags = new ArrayList<>(
+                hasShenandoah()
+                        ? List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
+                        : List.of("-XX:+UseZGC"));
+        flags.add("-XX:+UseCompactObjectHeaders");
+        // In a virtual machine the first touch of a page can take milliseconds, so no request should be the first.
+        flags.add("-XX:+AlwaysPreTouch");
+        if (hasHugePages()) flags.add("-XX:+UseTransparentHugePages");
+        return flags;
+    }
+
+    /** Some vendors build their JDK without it. */
+    private static boolean hasShenandoah() {
+        try {
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("ShenandoahGCMode");
+            return true;
+        } catch (IllegalArgumentException unknownOption) {
+            return false;
+        }
     }
 
     private static long memoryMib() {
