@@ -43,7 +43,7 @@ public record NodeSize(
                 Math.min(heapBytes / 16, 256L * MIB),
                 2 * MIB,
                 8,
-                Duration.ofNanos(250_000),
+                Duration.ofNanos(700_000),
                 Math.clamp(heapBytes >> 13, 4096, 200_000));
         return new NodeSize(
                 // The offsets of the newest few segments are on the heap.

@@ -3,6 +3,7 @@ package io.kestrel.gateway.door;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.gateway.access.Lobby;
 import io.kestrel.model.StartupException;
+import io.kestrel.protocol.loop.Napping;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -42,7 +43,7 @@ public final class Transport implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory("kestrel-gateway", true),
-                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                epoll ? EpollIoHandler.newFactory(0, Napping::new) : NioIoHandler.newFactory());
     }
 
     public EventLoopGroup loops() {

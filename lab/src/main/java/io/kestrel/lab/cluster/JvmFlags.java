@@ -55,7 +55,8 @@ public final class JvmFlags {
     /** For a benchmark's driver, whose own pauses would count as the store's waits. */
     public static List<String> forMeasuring() {
         List<String> flags = new ArrayList<>(required());
-        flags.addAll(List.of("-Xms" + Math.min(memoryMib() / 16, 8192) + "m", "-XX:MaxRAMPercentage=25"));
+        long heapMib = Math.clamp(memoryMib() / 6, 256, 12_288);
+        flags.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
         flags.addAll(withoutPauses());
         return List.copyOf(flags);
     }
