@@ -11,20 +11,21 @@ import io.kestrel.node.Administration;
 import io.kestrel.node.EventStore;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A node's two front doors, gRPC and HTTP. They decode requests, check their limits, and pass them to the store. */
 public final class Gateway implements AutoCloseable {
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(1);
 
-    private final Transport transport;
+    private final List<Transport> transports;
     private final Desk desk;
     private final GrpcDoor grpc;
     private final HttpDoor http;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private Gateway(Transport transport, Desk desk, GrpcDoor grpc, HttpDoor http) {
-        this.transport = transport;
+    private Gateway(List<Transport> transports, Desk desk, GrpcDoor grpc, HttpDoor http) {
+        this.transports = transports;
         this.desk = desk;
         this.grpc = grpc;
         this.http = http;
@@ -32,18 +33,21 @@ public final class Gateway implements AutoCloseable {
 
     /** @throws StartupException if a port is taken */
     public static Gateway start(EventStore store, Administration administration, GatewayOptions options) {
-        var transport = new Transport(options.eventLoops());
+        // Apart, so that an HTTP request and its deadline never wait behind the backlog of a gRPC stream.
+        var grpcLoops = new Transport("kestrel-gateway", options.eventLoops());
+        var httpLoops = new Transport("kestrel-http", options.eventLoops());
+        var transports = List.of(grpcLoops, httpLoops);
         var desk = new Desk(store, options.bytesInFlight());
         var entrance = new Entrance(
                 new Lobby(Transport.mostConnections(), options.bytesInFlight()), options.tls(), options.tokens());
         GrpcDoor grpc = null;
         try {
-            grpc = GrpcDoor.open(options.grpc(), transport, entrance, desk, administration, UmaService.bind(desk));
+            grpc = GrpcDoor.open(options.grpc(), grpcLoops, entrance, desk, administration, UmaService.bind(desk));
             return new Gateway(
-                    transport, desk, grpc, HttpDoor.open(options.http(), transport, entrance, desk, administration));
+                    transports, desk, grpc, HttpDoor.open(options.http(), httpLoops, entrance, desk, administration));
         } catch (RuntimeException e) {
             if (grpc != null) grpc.close();
-            transport.close();
+            transports.forEach(Transport::close);
             throw e;
         }
     }
@@ -68,6 +72,6 @@ public final class Gateway implements AutoCloseable {
         desk.drain(DRAIN_PATIENCE);
         http.close();
         grpc.close();
-        transport.close();
+        transports.forEach(Transport::close);
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a node listens for clients, and how much it spends on them. Port 0 picks a free one.
  *
- * @param eventLoops threads that serve all connections, of both doors
+ * @param eventLoops threads that serve connections, at each door
  * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused.
  *     Requests that are still arriving may hold as much again, and so may the pages of long reads and subscriptions.
  * @param tls null to serve in the clear

@@ -3,7 +3,9 @@ package io.kestrel.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
 import java.io.IOException;
 import java.net.Socket;
@@ -60,6 +62,20 @@ class HttpAppendTest extends DoorTest {
         } finally {
             done.set(true);
         }
+    }
+
+    @Test
+    void appendsAreAnsweredWhileGrpcStreamsKeepEveryLoopOfTheirsBusy() {
+        var streams = List.of(new RawExchange(connect()), new RawExchange(connect()));
+        for (RawExchange stream : streams) stream.ask(RawExchange.append(1, Append.of(Event.of("Quick"))));
+        for (RawExchange stream : streams) stream.send(RawExchange.append(2, Append.of(Event.of("Stall"))));
+        await("both loops to be busy", () -> store.stalledThreads.get() == 2);
+
+        var sale = HttpRequest.BodyPublishers.ofString(SALE.replace('\'', '"'));
+        Answer answer =
+                send(request("/v1/append").timeout(Duration.ofSeconds(30)).POST(sale));
+
+        assertThat(answer.status()).isEqualTo(200);
     }
 
     @Test

@@ -59,6 +59,7 @@ final class MemoryStore implements EventStore, Administration {
     final Queue<AppendResult> nextAnswers = new ConcurrentLinkedQueue<>();
 
     volatile boolean ready = true;
+    final AtomicInteger stalledThreads = new AtomicInteger();
     volatile Member leader = SELF;
     volatile @Nullable AppendResult forcedAnswer;
     volatile int failAfterPages = Integer.MAX_VALUE;
@@ -85,6 +86,11 @@ final class MemoryStore implements EventStore, Administration {
         if (forced != null) return CompletableFuture.completedFuture(group.answerAll(forced));
         return switch (group.members().getFirst().events().getFirst().type()) {
             case "Held" -> release.thenApply(_ -> commit(group));
+            case "Stall" -> {
+                stalledThreads.incrementAndGet();
+                release.join();
+                yield CompletableFuture.completedFuture(commit(group));
+            }
             case "Crash" -> throw new IllegalStateException("a planted bug");
             default -> CompletableFuture.supplyAsync(() -> commit(group));
         };

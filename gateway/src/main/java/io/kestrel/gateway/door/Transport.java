@@ -6,6 +6,7 @@ import io.kestrel.model.StartupException;
 import io.kestrel.protocol.loop.Napping;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -24,10 +25,13 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** The event loops of both doors: epoll where its native library loads, and NIO elsewhere. */
+/** The event loops of one door: epoll where its native library loads, and NIO elsewhere. */
 public final class Transport implements AutoCloseable {
     /** All application servers reconnect at once after a failure. */
     public static final int BACKLOG = 4096;
+
+    /** A request's deadline cannot begin while its connection waits to be accepted, and a busy loop takes few turns. */
+    private static final int ACCEPTS_PER_TURN = 128;
 
     private static final Duration BIND_PATIENCE = Duration.ofSeconds(2);
     private static final long BIND_RETRY_NANOS = 50_000_000;
@@ -39,10 +43,10 @@ public final class Transport implements AutoCloseable {
         T bind() throws IOException;
     }
 
-    public Transport(int threads) {
+    public Transport(String name, int threads) {
         loops = new MultiThreadIoEventLoopGroup(
                 threads,
-                new DefaultThreadFactory("kestrel-gateway", true),
+                new DefaultThreadFactory(name, true),
                 epoll ? EpollIoHandler.newFactory(0, Napping::new) : NioIoHandler.newFactory());
     }
 
@@ -54,6 +58,9 @@ public final class Transport implements AutoCloseable {
     public ChannelFactory<ServerChannel> listeners(Lobby lobby) {
         return () -> {
             ServerChannel listener = epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+            listener.config()
+                    .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                    .maxMessagesPerRead(ACCEPTS_PER_TURN);
             listener.pipeline().addLast(lobby);
             return listener;
         };
