@@ -1,0 +1,61 @@
+# Read replicas
+
+Four hundred application servers read far more than they write, and 595 more nodes must not cost the leader anything.
+`docs/replicas.md` says what happens; this says why. The options were weighed by arithmetic. Only the chosen one was
+built and measured.
+
+## Who feeds them
+
+At 2,000 appends a second the log grows by 1.3 MB/s, and at 120,000 by about 80 MB/s.
+
+| Way | The leader sends, with 595 replicas | When a node dies |
+|---|---|---|
+| Raft learners | 599 copies: 780 MB/s even scaled down | nothing to do |
+| All follow the four followers | 4 copies, but each follower 149 | 149 move at once |
+| A tree that the leader plans | 4 copies, and a report from each replica | the plan is lost with the leader |
+| Gossip of batches | 4 copies; each replica gets most batches twice or more | nothing to do |
+| **A tree that arranges itself** | 4 copies | its 8 children move, and take their branches along |
+
+Each node knows only its parent and its children. Twice a second a summary of fixed size flows up (how many replicas, eight
+of them at random, the shallowest vacancy), the voters swap theirs, and the sum flows down again. That one summary serves
+joining, rebalancing and clients. Cycles are refused by the path of ancestors that comes down with it.
+
+A joiner that meets stale summaries lands too deep, so every replica moves up when it hears of room. With a fan-out of 2,
+26 replicas started at once reached depth 7, and had the best possible shape (2, 4, 8, 12) 8 s later, after 7 moves.
+
+## Pull, and in waves
+
+A child asks for what follows its last entry, and the answer waits until there is something. The request is the flow
+control, the sign of life and the comparison of hashes all in one, so a replica needs no chain watch of its own. A
+voter's asks every other voter each second; 595 of those would have been 595 connections to the leader.
+
+The leader seals several hundred batches a second at this load. Passing each on by itself would wake five threads in each of 595
+processes that often. So the voters' children ask at most every 10 ms, and everything below moves in those waves.
+Pausing at every level would add that much lag at each, and save nothing.
+
+## Serve first, write later
+
+A replica applies and hands on what it gets from memory, and writes four times a second. Syncing first would put one sync
+into the lag for every level, and 30 replicas on one disk would ask it for 3,000 a second. Nothing is promised about a
+replica's disk: after a restart it must reach a fresh head anyway.
+
+## Knowing that a parent lags
+
+Silence finds a dead parent. It does not find one that answers promptly while it is cut off from the leader, or sits in a
+cycle. Having every replica ask for a fresh head now and then would, but that load on the leader grows with the fleet. So only
+voters with children ask, twice a second, and each answer down the tree says how long ago its sender was known to be up to
+date. That figure chooses parents. No answer to a client depends on it.
+
+## Where a client reads
+
+A client never reads older than what it has seen, so right after its own append a replica would keep it waiting for the
+lag. The reads of a decision therefore go to a follower when they are `fresh` or need something from the last 100 ms, and
+to a replica otherwise. A very busy server thus decides on followers, and its subscriptions and other reads still use
+replicas.
+
+## What went wrong
+
+- A client subscribes before it has heard of any replica, and a subscription stays where it is. All 400 would have stayed
+  on the voters. They now move when a replica is known.
+- A leader with a 72 MiB heap ran out of it in the stage in which a follower restarts. Sixteen messages of 1 MiB were allowed in
+  flight to it, each held twice. Their size now follows the heap.
