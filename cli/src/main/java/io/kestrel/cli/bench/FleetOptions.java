@@ -4,6 +4,8 @@ import io.kestrel.cli.CommandFailure;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.fleet.FleetPlan;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How a fleet is spread over machines. Every machine is given the same. */
@@ -33,9 +35,16 @@ final class FleetOptions {
     int basePort = 10_000;
 
     @Option(
-            names = "--large-voters",
-            description = "Size the voters for speed. Otherwise they are as small as the rest.")
-    boolean largeVoters;
+            names = "--large",
+            description = "Size every process for speed, as a high --rate needs. Otherwise all are small.")
+    boolean large;
+
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description = "How many of the nodes are application servers. Default: 40%%.")
+    @Nullable
+    Integer servers;
 
     FleetPlan plan(BenchOptions options) {
         if (options.nodes() < FleetPlan.LEAST_NODES)
@@ -45,12 +54,17 @@ final class FleetOptions {
             throw CommandFailure.invalid("This scenario needs a cluster of its own. Leave out --connect.");
         if (voterHosts < 1 || voterHosts > Math.min(hosts.size(), FleetPlan.VOTERS))
             throw CommandFailure.invalid("--voter-hosts must be from 1 to 5, and no more than there are --hosts.");
+        int serverCount = Objects.requireNonNullElse(servers, options.nodes() * 2 / 5);
+        if (serverCount < 1 || serverCount > options.nodes() - FleetPlan.VOTERS - 1)
+            throw CommandFailure.invalid(
+                    "--servers must be 1 or more, and leave room for 5 voters and a read replica.");
         return new FleetPlan(
                 options.nodes(),
+                serverCount,
                 List.copyOf(hosts),
                 voterHosts,
                 basePort,
-                largeVoters,
+                large,
                 options.rate().orElse(FleetPlan.USUAL_RATE * options.scale()),
                 options.warmUp().map(time -> (int) time.toSeconds()).orElse(WARM_UP_SECONDS),
                 options.length().map(time -> (int) time.toSeconds()).orElse(SECONDS),

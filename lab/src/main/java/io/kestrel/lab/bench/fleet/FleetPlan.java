@@ -1,26 +1,29 @@
 package io.kestrel.lab.bench.fleet;
 
 import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.cluster.JvmFlags;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Which process runs where, and what they all go through.
  *
- * @param nodes processes in all: five voters, 40% application servers, and read replicas for the rest
+ * @param nodes processes in all: five voters, the application servers, and read replicas for the rest
  * @param hosts the machines' names; the first reports
  * @param voterHosts how many of the first machines carry voters and, if there are others, nothing else
  * @param basePort the machines meet at this port on the first, and nodes take three each after it
- * @param largeVoters whether the voters are sized for speed, and not small like all the rest
+ * @param large whether the processes are sized for speed, and not small
  * @param nodeMain a main class that runs {@code kestrel node} behind {@link SeverableSockets}
  */
 public record FleetPlan(
         int nodes,
+        int servers,
         List<String> hosts,
         int voterHosts,
         int basePort,
-        boolean largeVoters,
+        boolean large,
         double rate,
         int warmUpSeconds,
         int seconds,
@@ -41,12 +44,8 @@ public record FleetPlan(
         }
     }
 
-    int servers() {
-        return nodes * 2 / 5;
-    }
-
     int replicas() {
-        return nodes - VOTERS - servers();
+        return nodes - VOTERS - servers;
     }
 
     /** The yardstick comes last, when every process is warmest, so that warming up cannot flatter the fleet. */
@@ -74,7 +73,7 @@ public record FleetPlan(
         return new OnSalePlan(
                 seed,
                 rate,
-                servers(),
+                servers,
                 plan.fans(),
                 SPARE_SEATS * plan.seats(),
                 plan.shows(),
@@ -95,6 +94,17 @@ public record FleetPlan(
 
     int hostOfServer(int server) {
         return Math.min(voterHosts + server % serverHosts(), hosts.size() - 1);
+    }
+
+    List<String> jvmFlagsOn(int host) {
+        if (!large) return JvmFlags.small();
+        long sharing = IntStream.range(0, VOTERS + replicas())
+                        .filter(node -> hostOfNode(node) == host)
+                        .count()
+                + IntStream.range(0, servers)
+                        .filter(server -> hostOfServer(server) == host)
+                        .count();
+        return JvmFlags.forSpeed((int) sharing);
     }
 
     /** An application server costs about half as much as a read replica. */

@@ -124,7 +124,7 @@ public final class FleetScenario implements Scenario {
                 .target(Target.atMost("slowdown", slowdown, 1.5))
                 .target(Target.atMost("replica lag p99 (ms)", lagMs, 250))
                 .target(Target.atMost("leader egress ratio", egressRatio, 1.5));
-        for (String kind : StageResult.KINDS) {
+        for (String kind : plan.large() ? List.<String>of() : StageResult.KINDS) {
             double peak = results.stream()
                     .mapToDouble(result -> result.peakMiB(kind))
                     .max()

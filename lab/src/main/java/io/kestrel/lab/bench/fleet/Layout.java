@@ -3,7 +3,6 @@ package io.kestrel.lab.bench.fleet;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.cluster.ClusterException;
 import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.NodeHttp;
 import io.kestrel.lab.cluster.NodeSpec;
 import java.nio.file.Path;
@@ -44,9 +43,7 @@ final class Layout {
 
     FleetNode node(int node) {
         String id = id(node);
-        List<String> jvmFlags = node < FleetPlan.VOTERS && plan.largeVoters()
-                ? JvmFlags.forSpeed(Math.ceilDiv(FleetPlan.VOTERS, plan.voterHosts()))
-                : JvmFlags.small();
+        List<String> jvmFlags = plan.jvmFlagsOn(plan.hostOfNode(node));
         var spec = new NodeSpec(
                 id,
                 folder.resolve(id),

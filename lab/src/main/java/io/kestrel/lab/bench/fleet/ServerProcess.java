@@ -8,7 +8,6 @@ import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.LoneServer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
-import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.model.Position;
 import java.io.BufferedReader;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * An application server, and its host's hold on it. For each stage it connects, sells and reports. It takes each of
@@ -41,7 +41,7 @@ public final class ServerProcess implements AutoCloseable {
     ServerProcess(FleetPlan plan, int number, List<String> voters, Path log) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmFlags.small());
+        command.addAll(plan.jvmFlagsOn(plan.hostOfServer(number)));
         command.addAll(List.of("-cp", NodeSpec.classPath(), ServerProcess.class.getName()));
         // One address is all that a client needs. They are spread, as behind a name with several.
         command.addAll(List.of(
@@ -55,14 +55,14 @@ public final class ServerProcess implements AutoCloseable {
     public static void main(String[] arguments) throws IOException {
         FleetPlan plan = Meeting.JSON.readValue(arguments[0], FleetPlan.class);
         var cues = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        try (ClientRuntime runtime = ClientRuntime.start(1)) {
+        try (ClientRuntime runtime = ClientRuntime.start(2)) {
             for (FleetPlan.Stage stage : plan.stages()) {
                 Position start = Position.of(Long.parseLong(cues.readLine()));
-                KestrelClient client = KestrelClient.builder(List.of(arguments[2]))
+                Supplier<KestrelClient> clients = () -> KestrelClient.builder(List.of(arguments[2]))
                         .runtime(runtime)
                         .timeout(ApplicationServers.DEADLINE)
                         .build();
-                try (var server = new LoneServer(plan.onSale(), Integer.parseInt(arguments[1]), start, client)) {
+                try (var server = new LoneServer(plan.onSale(), Integer.parseInt(arguments[1]), start, clients)) {
                     System.out.println("connected");
                     cues.readLine();
                     Phase phase = server.sell(stage.faults() ? Havoc.LENGTH : plan.length(), !stage.faults());

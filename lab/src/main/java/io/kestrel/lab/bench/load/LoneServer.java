@@ -10,6 +10,7 @@ import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Timeline;
+import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.model.Position;
 import io.kestrel.tickets.TicketEvents;
 import java.time.Duration;
@@ -18,12 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One application server with a process to itself, and its share of an on-sale that many such processes run together. */
 public final class LoneServer implements AutoCloseable {
     private static final int SERVERS_PER_READER = 100;
     private static final int PAYLOAD_POOL_BYTES = 256 << 10;
+    private static final double RATE_WITHOUT_RAMP = 50;
     private static final int MOST_IN_FLIGHT = 10_000;
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
@@ -34,6 +37,7 @@ public final class LoneServer implements AutoCloseable {
     private final Meter meter = new Meter(timeline, new ProcessUse(Map::of), MOST_IN_FLIGHT);
     private final Catalogue catalogue;
     private final ApplicationServers server;
+    private final KestrelClient subscriber;
     private final Subscription subscription;
     private final Witness witness;
 
@@ -43,7 +47,8 @@ public final class LoneServer implements AutoCloseable {
      * @param plan the whole on-sale, the same in every process
      * @param start the head before it
      */
-    public LoneServer(OnSalePlan plan, int number, Position start, KestrelClient client) {
+    public LoneServer(OnSalePlan plan, int number, Position start, Supplier<KestrelClient> clients) {
+        KestrelClient client = clients.get();
         this.plan = plan;
         this.number = number;
         ledger = new Ledger(start);
@@ -53,7 +58,9 @@ public final class LoneServer implements AutoCloseable {
                 ? null
                 : TicketEvents.showTag(catalogue.show(number).id());
         witness = ledger.witness(tag);
-        subscription = Subscribers.follow(client, witness, tag, start, meter);
+        // Whoever reads everything is a service of its own, and does not hold up a server's buyers.
+        subscriber = tag == null ? clients.get() : client;
+        subscription = Subscribers.follow(subscriber, witness, tag, start, meter);
     }
 
     /** Warms up, and then measures for {@code length}, with its share of the crowd half way. */
@@ -64,7 +71,10 @@ public final class LoneServer implements AutoCloseable {
         Phase phase;
         try (var shoppers = new Shoppers(Pacer.sparse("bench-pacer", random.split()), catalogue, payloads, server)) {
             long measuredFrom = System.nanoTime() + plan.warmUp().toNanos();
-            shoppers.start(_ -> plan.rate() / plan.servers());
+            double rate = plan.rate() / plan.servers();
+            long startNanos = System.nanoTime();
+            shoppers.start(nanos -> Math.max(
+                    Math.min(rate, RATE_WITHOUT_RAMP), rate * WarmUp.share(nanos - startNanos, plan.warmUp())));
             if (withCrowd) joinCrowd(shoppers, measuredFrom + length.toNanos() / 2, random);
             Pacer.sleepUntil(measuredFrom);
             meter.endPhase();
@@ -89,6 +99,7 @@ public final class LoneServer implements AutoCloseable {
     @Override
     public void close() {
         subscription.close();
+        subscriber.close();
         server.close();
         timeline.close();
     }
