@@ -71,6 +71,11 @@ public interface Consensus extends AutoCloseable {
     /** The highest index that has been applied and that this disk durably holds with the term it was applied with. */
     long durableIndex();
 
+    /** How many entries this node knows to be committed, and has yet to apply. */
+    default long entriesBehind() {
+        return 0;
+    }
+
     NodeStatus.Role role();
 
     long term();

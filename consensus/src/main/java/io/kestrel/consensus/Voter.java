@@ -128,6 +128,12 @@ final class Voter implements Consensus {
     }
 
     @Override
+    public long entriesBehind() {
+        Raft raft = supervisor.raft();
+        return raft == null ? 0 : raft.entriesBehind();
+    }
+
+    @Override
     public NodeStatus.Role role() {
         Raft raft = supervisor.raft();
         if (supervisor.leadership() != null) return NodeStatus.Role.LEADER;

@@ -8,6 +8,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,11 +32,13 @@ final class LogReader {
     }
 
     private final Catalog catalog;
+    private final Trails trails;
     private final DamageList damage;
     private final ChainHead origin;
 
-    LogReader(Catalog catalog, DamageList damage, ChainHead origin) {
+    LogReader(Catalog catalog, Trails trails, DamageList damage, ChainHead origin) {
         this.catalog = catalog;
+        this.trails = trails;
         this.damage = damage;
         this.origin = origin;
     }
@@ -55,6 +58,8 @@ final class LogReader {
         if (index < 1 || index > catalog.tip().index()) return 0;
         SegmentTable table = catalog.tableInMemory(catalog.ofIndex(index).segment());
         long term = table == null ? 0 : table.term(index);
+        if (table == null && trails.header(index) instanceof RecordHeader next)
+            return next.fingerprint().term();
         try {
             return term != 0 ? term : fingerprint(index).term();
         } catch (NoSuchElementException truncatedMeanwhile) {
@@ -66,16 +71,31 @@ final class LogReader {
         return read(By.INDEX, index, (records, offsets) -> recordAt(records, offsets.entry(index), index));
     }
 
+    /** For a reader who may well want the next record too. */
+    LogRecord recordInOrder(long index) {
+        if (index <= catalog.tip().index() && trails.record(index) instanceof LogRecord next) return next;
+        List<Segment> catalogued = catalog.segments();
+        return read(By.INDEX, index, (records, offsets) -> beginTrail(catalogued, records, offsets, index));
+    }
+
     /** The record of the chained batch that holds {@code position}. */
     LogRecord recordHolding(long position) {
+        if (position <= catalog.tip().chain().position() && trails.recordHolding(position) instanceof LogRecord next)
+            return next;
+        List<Segment> catalogued = catalog.segments();
         return read(By.POSITION, position, (records, offsets) -> {
-            long index = offsets.indexReaching(position);
-            LogRecord record = recordAt(records, offsets.entry(index), index);
-            Batch batch = record == null ? null : record.batch();
-            return batch != null && batch.firstPosition() <= position && position <= batch.lastPosition()
-                    ? record
-                    : null;
+            LogRecord record = beginTrail(catalogued, records, offsets, offsets.indexReaching(position));
+            return record != null && record.holds(position) ? record : null;
         });
+    }
+
+    /** The newest segments, whose offsets are in memory, are left to the page cache: everybody reads them. */
+    private @Nullable LogRecord beginTrail(List<Segment> catalogued, FileChannel records, Offsets offsets, long index)
+            throws IOException {
+        int offset = offsets.entry(index);
+        LogRecord record = recordAt(records, offset, index);
+        if (record != null && offsets instanceof Sidecar old) trails.begin(catalogued, old.segment(), record, offset);
+        return record;
     }
 
     StoredEvent event(long position) {
@@ -95,12 +115,7 @@ final class LogReader {
         if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
         byte[] payload = new byte[header.payloadBytes()];
         int read = Disk.read(records, (long) offset + RecordHeader.BYTES, payload, 0);
-        if (read < payload.length || !header.vouchesFor(payload)) return null;
-        try {
-            return new LogRecord(header, payload, header.chained() ? Batch.parseChecksummed(payload) : null);
-        } catch (MalformedBatchException e) {
-            return null;
-        }
+        return read < payload.length ? null : LogRecord.verified(header, payload);
     }
 
     private static @Nullable StoredEvent eventAt(FileChannel records, Offsets.Extent extent, long position)

@@ -24,4 +24,18 @@ record LogRecord(
     LogEntry entry() {
         return new LogEntry(header.index(), header.fingerprint().term(), header.kind(), payload);
     }
+
+    /** Null unless the payload is the one that the header describes. */
+    static @Nullable LogRecord verified(RecordHeader header, byte @Nullable [] payload) {
+        if (payload == null || !header.vouchesFor(payload)) return null;
+        try {
+            return new LogRecord(header, payload, header.chained() ? Batch.parseChecksummed(payload) : null);
+        } catch (MalformedBatchException e) {
+            return null;
+        }
+    }
+
+    boolean holds(long position) {
+        return batch != null && batch.firstPosition() <= position && position <= batch.lastPosition();
+    }
 }

@@ -1,12 +1,20 @@
 package io.kestrel.log;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a segment front to back in large pieces, however small its records are. */
-final class ReadAhead {
+final class ReadAhead implements Closeable {
+    /** Pieces begin at multiples of this, which suits direct I/O with any block size. */
     private static final int MAX_WINDOW_BYTES = 256 << 10;
 
     private final FileChannel file;
@@ -16,11 +24,48 @@ final class ReadAhead {
     private long windowOffset;
     private int windowBytes;
 
-    ReadAhead(FileChannel file, LongConsumer onBytesRead) throws IOException {
+    private ReadAhead(FileChannel file, LongConsumer onBytesRead) throws IOException {
         this.file = file;
         this.onBytesRead = onBytesRead;
-        this.size = file.size();
+        try {
+            this.size = file.size();
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
         this.window = new byte[(int) Math.min(MAX_WINDOW_BYTES, size)];
+    }
+
+    static ReadAhead of(Path segment, LongConsumer onBytesRead) throws IOException {
+        return new ReadAhead(FileChannel.open(segment), onBytesRead);
+    }
+
+    /** Reads the disk itself and leaves nothing in the page cache, where the file system can do that. */
+    static ReadAhead pastTheCache(Path segment, LongConsumer onBytesRead) throws IOException {
+        if (!segment.getFileSystem().equals(FileSystems.getDefault()) || Files.size(segment) < MAX_WINDOW_BYTES)
+            return of(segment, onBytesRead);
+        FileChannel direct = null;
+        try {
+            direct = FileChannel.open(segment, StandardOpenOption.READ, directOption());
+            // Some file systems open such a file, and refuse only to read it.
+            var in = new ReadAhead(direct, onBytesRead);
+            in.load(0);
+            return in;
+        } catch (IOException | UnsupportedOperationException e) {
+            if (direct != null) direct.close();
+            return of(segment, onBytesRead);
+        }
+    }
+
+    /** By name, because a Java runtime need not have it. */
+    private static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new UnsupportedOperationException(e);
+        }
     }
 
     long size() {
@@ -29,25 +74,42 @@ final class ReadAhead {
 
     @Nullable
     RecordHeader headerAt(long offset) throws IOException {
-        if (offset + RecordHeader.BYTES > size) return null;
-        if (available(offset) < RecordHeader.BYTES) {
-            windowOffset = offset;
-            windowBytes = Disk.read(file, offset, window, 0);
-            onBytesRead.accept(windowBytes);
-            if (windowBytes < RecordHeader.BYTES) return null;
-        }
-        return RecordHeader.decode(window, (int) (offset - windowOffset), offset);
+        if (available(offset) >= RecordHeader.BYTES)
+            return RecordHeader.decode(window, (int) (offset - windowOffset), offset);
+        byte[] bytes = bytesAt(offset, RecordHeader.BYTES);
+        return bytes == null ? null : RecordHeader.decode(bytes, 0, offset);
     }
 
     /** Null if the file ends first. */
     byte @Nullable [] bytesAt(long offset, int length) throws IOException {
         if (offset + length > size) return null;
         byte[] bytes = new byte[length];
-        int buffered = Math.min(length, available(offset));
-        if (buffered > 0) System.arraycopy(window, (int) (offset - windowOffset), bytes, 0, buffered);
-        if (buffered == length) return bytes;
-        onBytesRead.accept(length - buffered);
-        return Disk.read(file, offset + buffered, bytes, buffered) == length ? bytes : null;
+        for (int done = 0; done < length; ) {
+            long at = offset + done;
+            if (available(at) == 0) load(at - at % window.length);
+            int part = Math.min(length - done, available(at));
+            if (part == 0) return null;
+            System.arraycopy(window, (int) (at - windowOffset), bytes, done, part);
+            done += part;
+        }
+        return bytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private void load(long offset) throws IOException {
+        windowOffset = offset;
+        windowBytes = 0;
+        var buffer = ByteBuffer.wrap(window);
+        // Direct I/O refuses to begin within a block, even just to report the end of the file.
+        while (buffer.hasRemaining() && offset + buffer.position() < file.size()) {
+            if (file.read(buffer, offset + buffer.position()) < 0) break;
+        }
+        windowBytes = buffer.position();
+        onBytesRead.accept(windowBytes);
     }
 
     private int available(long offset) {

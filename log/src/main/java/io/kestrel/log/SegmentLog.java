@@ -23,8 +23,10 @@ import org.slf4j.LoggerFactory;
 public final class SegmentLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
     private static final long UPKEEP_MILLIS = 250;
+    private static final int MOST_READERS_IN_ORDER = 16;
 
     private final Catalog catalog;
+    private final Trails trails;
     private final LogReader reader;
     private final LogWriter writer;
     private final LogRepair repair;
@@ -46,8 +48,11 @@ public final class SegmentLog implements AutoCloseable {
         var damage = new DamageList();
         if (tail.hasHoles) damage.add(tail.table.segment());
         damage.noteBreak(tail.brokenAtIndex);
-        catalog = new Catalog(directory, options.openFiles(), tail.segments, tail.table, tail.tip);
-        reader = new LogReader(catalog, damage, options.origin());
+        int readersInOrder = Math.clamp(options.openFiles() / 8, 1, MOST_READERS_IN_ORDER);
+        catalog = new Catalog(
+                directory, Math.max(2, options.openFiles() - readersInOrder), tail.segments, tail.table, tail.tip);
+        trails = new Trails(catalog, readersInOrder);
+        reader = new LogReader(catalog, trails, damage, options.origin());
         writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
@@ -119,7 +124,7 @@ public final class SegmentLog implements AutoCloseable {
     }
 
     public LogEntry entry(long index) {
-        return reader.record(index).entry();
+        return reader.recordInOrder(index).entry();
     }
 
     /** The chain after that entry; the origin for index 0. */
@@ -174,6 +179,7 @@ public final class SegmentLog implements AutoCloseable {
     public void close() {
         closed.countDown();
         try (var _ = catalog.files;
+                trails;
                 writer) {
             if (upkeep.isAlive()) upkeep.join();
         } catch (IOException e) {

@@ -1,7 +1,6 @@
 package io.kestrel.log;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a whole segment and checks all of it: checksums, hashes and the chain. It steps over damage. */
 final class SegmentScan {
+    private interface Opening {
+        ReadAhead open() throws IOException;
+    }
+
     private final Segment segment;
     private final SegmentTable table;
     private final List<Hole> holes = new ArrayList<>();
@@ -33,7 +36,7 @@ final class SegmentScan {
     /** Scans the last segment, whose end only the file itself knows. */
     static SegmentScan ofTail(Path directory, Segment segment) throws IOException {
         var scan = new SegmentScan(segment, null);
-        scan.read(segment.file(directory), Long.MAX_VALUE, bytes -> {});
+        scan.read(() -> ReadAhead.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
         return scan;
     }
 
@@ -41,7 +44,8 @@ final class SegmentScan {
             long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
             throws IOException {
         var scan = new SegmentScan(segment, before);
-        scan.read(segment.file(directory), lastIndex, onBytesRead);
+        // A copy in the page cache would hide damage to the disk.
+        scan.read(() -> ReadAhead.pastTheCache(segment.file(directory), onBytesRead), lastIndex);
         long next = scan.table.lastIndex() + 1;
         if (next <= lastIndex) scan.holes.add(new Hole(next, lastIndex, scan.offset, Hole.OPEN));
         return scan;
@@ -71,9 +75,8 @@ final class SegmentScan {
         return brokenAtIndex;
     }
 
-    private void read(Path file, long lastIndex, LongConsumer onBytesRead) throws IOException {
-        try (var channel = FileChannel.open(file)) {
-            var in = new ReadAhead(channel, onBytesRead);
+    private void read(Opening file, long lastIndex) throws IOException {
+        try (ReadAhead in = file.open()) {
             while (table.lastIndex() < lastIndex) {
                 RecordHeader header = in.headerAt(offset);
                 if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {

@@ -92,7 +92,8 @@ final class Assembly implements AutoCloseable {
                 consensus::confirmed,
                 workers.failures(),
                 config.onFatal()));
-        Readiness readiness = new Readiness(() -> consensus.confirmed() && healing.isAgreed(), applied, indexed);
+        Readiness readiness = new Readiness(
+                () -> consensus.confirmed() && healing.isAgreed(), consensus::entriesBehind, applied, indexed);
         state = new LocalState(log, applied, indexer, indexed, readiness);
 
         FreshHeads freshHeads = new FreshHeads(config.id(), consensus, network, applied, workers.deadlines());
@@ -108,7 +109,16 @@ final class Assembly implements AutoCloseable {
                 reads,
                 subscriptions,
                 consensus,
-                new StatusReport(config.id(), consensus, tree, healing, state, appends, subscriptions, traffic),
+                new StatusReport(
+                        config.id(),
+                        consensus,
+                        tree,
+                        healing,
+                        state,
+                        appends,
+                        subscriptions,
+                        traffic,
+                        CatchUp.of(state, freshHeads)),
                 traffic);
         survey = new Survey(network, store::status);
 

@@ -1,7 +1,6 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.index.EventIndex;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -25,9 +24,12 @@ record StatusReport(
         LocalState state,
         Appends appends,
         Subscriptions subscriptions,
-        Traffic traffic) {
+        Traffic traffic,
+        CatchUp catchUp) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
+        CatchUp.Progress progress = ready ? null : catchUp.progress();
+        String waitingFor = waitingFor(ready);
         Member leader = consensus.leader();
         return new NodeStatus(
                 id,
@@ -37,24 +39,23 @@ record StatusReport(
                 Position.of(state.applied().head().position()),
                 consensus.term(),
                 consensus.history(),
-                waitingFor(ready),
+                progress == null ? waitingFor : waitingFor + ' ' + progress.describe(),
                 Stream.concat(consensus.members().stream(), tree.someReplicas().stream())
                         .toList(),
-                details());
+                details(progress));
     }
 
     private @Nullable String waitingFor(boolean ready) {
         if (consensus.waitingFor() instanceof String reason) return reason;
         if (healing.waitingFor() instanceof String reason) return reason;
-        if (!ready)
-            return "its index, which has reached position %d of %d"
-                    .formatted(indexHead(), state.applied().head().position());
+        if (!ready) return "its index to reach the head of the log.";
         return state.log().hasRoom() ? null : "space on its disk; free some, and it carries on by itself";
     }
 
-    private Map<String, Object> details() {
+    private Map<String, Object> details(CatchUp.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
-        details.put("indexHead", indexHead());
+        details.put("indexHead", state.indexer().reached());
+        if (progress != null) details.put("catchUp", progress.details());
         details.put("indexRebuilds", state.indexer().rebuilds());
         details.put("healing", healing.details());
         details.put("tree", tree.details());
@@ -63,11 +64,5 @@ record StatusReport(
         details.put("hottestTags", appends.hottestTags());
         details.put("traffic", traffic.details());
         return details;
-    }
-
-    private long indexHead() {
-        return state.indexer().index() instanceof EventIndex index
-                ? index.head().position()
-                : 0;
     }
 }

@@ -21,6 +21,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.ScriptedConsensus.Proposal;
 import java.nio.file.Path;
@@ -267,7 +268,8 @@ class CommitPathTest {
         assertThat(greedy.getLast().join()).isInstanceOf(Refused.class);
 
         var modest = node.store().append(Group.of(buy("seat:A1", "fan:ada")), Caller.within(2, ScriptedNode.PATIENCE));
-        while (node.events().stream().noneMatch(event -> event.type().equals("Sold")))
+        // A read of everything would be cut short by the uploads before it.
+        while (node.read(Selection.count(Query.tagged("seat:A1"))).first().count() == 0)
             consensus.commit(consensus.nextProposal().batch());
 
         assertThat(modest.join()).hasOnlyElementsOfType(Committed.class);

@@ -159,6 +159,11 @@ public final class Raft {
         return applier.appliedIndex();
     }
 
+    /** Committed entries that a leader has told of, and that are not yet applied here. */
+    public long entriesBehind() {
+        return Math.max(0, Objects.requireNonNull(knownCommit.get()).index() - appliedIndex());
+    }
+
     public long appliedTerm() {
         return durability.applied().term();
     }

@@ -20,7 +20,9 @@ import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 
@@ -33,6 +35,10 @@ final class RaftSender {
         }
     }
 
+    /** A follower that is this many entries behind the commits is catching up. */
+    private static final int FAR_BEHIND = 1024;
+
+    private final CatchUpPace pace = new CatchUpPace(System.nanoTime());
     private final Raft raft;
     private final PeerNetwork network;
     private final AddressBook addresses;
@@ -82,6 +88,8 @@ final class RaftSender {
         long term = append.getTerm();
         long lastIndex = append.getPrevLogIndex() + count;
         boolean canCommit = count > 0 && append.getEntries(count - 1).getTerm() == term;
+        int bytes = append.getData().size();
+        long sentNanos = System.nanoTime();
         Thread sender = Thread.currentThread();
         AtomicBoolean sending = new AtomicBoolean(true);
         call(
@@ -94,6 +102,7 @@ final class RaftSender {
                 callback,
                 (from, response) -> {
                     Reply reply = new Reply(callback, response);
+                    if (response.getSuccess() && heldForPace(reply, lastIndex, bytes, sentNanos)) return;
                     List<Reply> passed = List.of(reply);
                     if (canCommit && response.getSuccess() && lastIndex > raft.commitIndex()) {
                         Campaign<Reply> campaign = raft.campaignFor(term);
@@ -109,6 +118,17 @@ final class RaftSender {
                     else release(passed);
                 });
         sending.set(false);
+    }
+
+    /** JRaft sends more for each reply that it gets. One about committed entries can wait without holding up any commit. */
+    private boolean heldForPace(Reply reply, long lastIndex, int bytes, long sentNanos) {
+        long behind = raft.commitIndex() - lastIndex;
+        if (behind < 0) pace.onCommitting(System.nanoTime(), sentNanos, bytes);
+        long waitNanos = behind < FAR_BEHIND ? 0 : pace.onCatchingUp(System.nanoTime(), bytes);
+        if (waitNanos > 0)
+            CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, pool)
+                    .execute(reply::deliver);
+        return waitNanos > 0;
     }
 
     private void requestVote(String peer, RequestVoteRequest vote, InvokeCallback callback) {

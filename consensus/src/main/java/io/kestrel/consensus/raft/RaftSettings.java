@@ -47,9 +47,10 @@ record RaftSettings(LogAdapter log, VoteAdapter votes, Checkpoint checkpoint, Ru
         raft.setMaxElectionDelayMs(timeoutMillis);
         raft.setElectionHeartbeatFactor(Math.max(10, timeoutMillis / HEARTBEAT_MILLIS));
         // A follower that catches up keeps all its messages in flight on the leader's heap, twice over.
-        raft.setMaxBodySize(Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 64 << 10, 1 << 20));
+        // A commit may also queue behind one of them.
+        raft.setMaxBodySize(Math.clamp(Runtime.getRuntime().maxMemory() >> 11, 32 << 10, 256 << 10));
         raft.setMaxAppendBufferSize(4 << 20);
-        raft.setMaxReplicatorInflightMsgs(16);
+        raft.setMaxReplicatorInflightMsgs(32);
         raft.setDisruptorBufferSize(8192);
         raft.setOpenStatistics(false);
         return options;

@@ -91,6 +91,11 @@ public final class Indexer implements AutoCloseable {
         return index;
     }
 
+    /** The last position in the index, even while that is too far back to answer from. */
+    public long reached() {
+        return index instanceof EventIndex open ? open.head().position() : 0;
+    }
+
     public long rebuilds() {
         return rebuilds.get();
     }

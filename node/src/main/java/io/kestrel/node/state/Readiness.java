@@ -4,21 +4,30 @@ import io.kestrel.index.IndexView;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.work.Unavailable;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Whether this node may answer clients. An old copy of a disk looks like any other restart, so a node must first apply
  * an entry committed since it started, and index everything before that entry.
+ *
+ * <p>That makes its answers right. But the log has grown while it caught up, so it also waits until it has once been near
+ * the head: until then, each fresh read that a client sent it would wait for seconds.
  */
 public final class Readiness {
     private static final long UNCONFIRMED = -1;
+    private static final long NEAR_ENTRIES = 128;
+    private static final long NEAR_EVENTS = 10_000;
 
     private final BooleanSupplier confirmed;
+    private final LongSupplier entriesBehind;
     private final AppliedLog applied;
     private final IndexedLog indexed;
     private volatile long mustReach = UNCONFIRMED;
+    private volatile boolean hasBeenNear;
     private volatile boolean stopping;
 
-    public Readiness(BooleanSupplier confirmed, AppliedLog applied, IndexedLog indexed) {
+    public Readiness(BooleanSupplier confirmed, LongSupplier entriesBehind, AppliedLog applied, IndexedLog indexed) {
+        this.entriesBehind = entriesBehind;
         this.confirmed = confirmed;
         this.applied = applied;
         this.indexed = indexed;
@@ -27,7 +36,11 @@ public final class Readiness {
     public boolean isReady() {
         if (stopping || !confirmed.getAsBoolean()) return false;
         if (mustReach == UNCONFIRMED) mustReach = applied.head().position();
-        return indexed.current() instanceof IndexView view && view.head() >= mustReach;
+        if (!(indexed.current() instanceof IndexView view) || view.head() < mustReach) return false;
+        if (!hasBeenNear
+                && entriesBehind.getAsLong() <= NEAR_ENTRIES
+                && applied.head().position() - view.head() <= NEAR_EVENTS) hasBeenNear = true;
+        return hasBeenNear;
     }
 
     /** The view to answer from. */

@@ -36,8 +36,8 @@ public final class PastOrders {
     public List<List<Event>> next(long appendsBefore, RandomGenerator random) {
         String fan = catalogue.fan(random);
         if (random.nextDouble() < 2 * Mix.ACTIVITY) {
-            return List.of(List.of(
-                    TicketEvents.activity(fan, catalogue.wantedShow(random).id(), payloads.next(random))));
+            return List.of(List.of(TicketEvents.activity(
+                    fan, catalogue.wantedShow(random).id(), payloads.numbered(random.nextLong(), random))));
         }
         Order order;
         if (random.nextBoolean()) {
@@ -47,7 +47,9 @@ public final class PastOrders {
             long number = appendsBefore / APPENDS_PER_PAST_SHOW + random.nextInt(SHOWS_AT_A_TIME);
             order = order(fan, "past" + number, SEATS_IN_PAST_SHOW, random);
         }
-        return List.of(TicketEvents.held(order), TicketEvents.released(order));
+        var release =
+                new Order(fan, order.show(), order.seats(), null, payloads.numbered(random.nextLong(), random), null);
+        return List.of(TicketEvents.held(order), TicketEvents.released(release));
     }
 
     private Show showOfAnySeat(RandomGenerator random) {
@@ -60,6 +62,6 @@ public final class PastOrders {
         int wanted = Mix.seatsInOrder(random);
         int first = random.nextInt(seatsInShow - wanted + 1);
         List<String> seats = Show.seatIds(IntStream.range(first, first + wanted).toArray());
-        return new Order(fan, show, seats, null, payloads.next(random), null);
+        return new Order(fan, show, seats, null, payloads.numbered(random.nextLong(), random), null);
     }
 }

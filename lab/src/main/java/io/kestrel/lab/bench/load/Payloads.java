@@ -38,10 +38,14 @@ public final class Payloads {
 
     /** Between half and one and a half times the mean size. Thread-safe. */
     public Data next(RandomGenerator random) {
+        return numbered(serial.getAndIncrement(), random);
+    }
+
+    /** Depends on its arguments alone, whatever other threads do. */
+    Data numbered(long number, RandomGenerator random) {
         int size = Math.max(SERIAL_BYTES, meanBytes / 2 + random.nextInt(meanBytes + 1));
         int from = random.nextInt(pool.length - size);
         byte[] bytes = Arrays.copyOfRange(pool, from, from + size);
-        long number = serial.getAndIncrement();
         for (int i = 0; i < SERIAL_BYTES; i++) bytes[i] = (byte) ('0' + ((number >>> (6 * i)) & 63));
         return Data.wrap(bytes);
     }

@@ -68,8 +68,8 @@ public final class CatchUpScenario implements Scenario {
 
         try (LocalCluster cluster = LocalCluster.prepare(TestBed.clusterOptions(run))) {
             LocalNode away = cluster.nodes().getLast();
-            Past.give(run, cluster, List.of(away), plan, dataBytes, 0);
-            Past.give(run, cluster, cluster.allBut(away), plan, dataBytes, missed);
+            Past.give(cluster, List.of(away), plan, dataBytes, 0, run::say);
+            Past.give(cluster, cluster.allBut(away), plan, dataBytes, missed, run::say);
             PageCache.writeBack(cluster.dir());
             if (!cluster.allBut(away).stream().allMatch(node -> PageCache.evict(node.dataDir()))) {
                 run.report().note("The page cache could not be emptied, so the missed events were read from memory.");

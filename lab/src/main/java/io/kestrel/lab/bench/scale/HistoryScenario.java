@@ -97,7 +97,7 @@ public final class HistoryScenario implements Scenario {
         try (var cap = new MemoryCap(cgroup, memoryMib);
                 LocalCluster cluster =
                         LocalCluster.prepare(TestBed.clusterOptions(run).customise(cap::applyTo))) {
-            long events = Past.give(run, cluster, cluster.nodes(), plan, PAST_DATA_BYTES, size);
+            long events = Past.give(cluster, cluster.nodes(), plan, PAST_DATA_BYTES, size, run::say);
             Path folder = cluster.nodes().getFirst().dataDir();
             double indexBytesPerEvent = (double) Folders.bytes(folder.resolve("index")) / events;
             double dataMiB = Folders.bytes(folder) / (double) (1 << 20);

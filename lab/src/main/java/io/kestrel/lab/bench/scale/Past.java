@@ -8,7 +8,6 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.IndexOptions;
-import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.bench.load.PastOrders;
 import io.kestrel.lab.cluster.Folders;
@@ -56,13 +55,18 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
 
     /** Gives each of {@code nodes}, which have never run, at least this many events. Returns the head. */
     public static long give(
-            Run run, LocalCluster cluster, List<LocalNode> nodes, OnSalePlan plan, int dataBytes, long events) {
+            LocalCluster cluster,
+            List<LocalNode> nodes,
+            OnSalePlan plan,
+            int dataBytes,
+            long events,
+            Consumer<String> progress) {
         Map<String, String> founders = new TreeMap<>();
         for (LocalNode voter : cluster.voters())
             founders.put(voter.id(), voter.spec().advertisedPeer());
         var past = new Past(cluster.name(), founders, plan, dataBytes);
         Path first = nodes.getFirst().dataDir();
-        long head = past.writeEvents(first, events, run::say);
+        long head = past.writeEvents(first, events, progress);
         nodes.stream().skip(1).parallel().map(LocalNode::dataDir).forEach(folder -> Folders.copy(first, folder));
         for (LocalNode node : nodes) past.assign(node.dataDir(), node.id());
         return head;
