@@ -39,6 +39,7 @@ address goes. A real client is a stranger for one round trip or two, and is hard
 
 Reading the doors for this found two holes that had nothing to do with tokens: an unfinished URL could hold 256 KiB outside
 every budget, and a gRPC call that never sent its message was free. Both are now charged to their connection.
+Poking a running node found a third: gRPC logged a stack trace of some 35 lines for each bad frame, from anyone.
 
 ## A wrong turn
 

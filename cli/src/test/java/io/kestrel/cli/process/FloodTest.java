@@ -13,6 +13,8 @@ import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +78,23 @@ class FloodTest extends SecureProcessTest {
                 return true;
             }
         });
+    }
+
+    @Test
+    void aStrangerCannotFillTheLog() throws IOException {
+        for (int i = 0; i < 20; i++) {
+            var tls = (SSLSocket) secrets()
+                    .trust()
+                    .getSocketFactory()
+                    .createSocket(connect(first().spec().grpc()), "127.0.0.1", 0, true);
+            SSLParameters http2 = tls.getSSLParameters();
+            http2.setApplicationProtocols(new String[] {"h2"});
+            tls.setSSLParameters(http2);
+            tls.getOutputStream().write("GET /not-the-protocol HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            tls.getInputStream().readAllBytes();
+        }
+
+        assertThat(first().output()).doesNotContain("Exception");
     }
 
     private Socket openPost() throws IOException {

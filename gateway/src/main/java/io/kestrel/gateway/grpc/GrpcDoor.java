@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for gRPC. */
@@ -37,6 +39,16 @@ public final class GrpcDoor implements AutoCloseable {
 
     private static final int CALLS_PER_CONNECTION = 4096;
     private static final long LAST_WRITES_MILLIS = 100;
+
+    /**
+     * gRPC logs a stack trace for each client that breaks the protocol, so a stranger could fill the disk. The logger is
+     * held here, or its level would be collected with it.
+     */
+    private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty");
+
+    static {
+        if (TRANSPORT_LOG.getLevel() == null) TRANSPORT_LOG.setLevel(Level.SEVERE);
+    }
 
     private final Server server;
 
