@@ -93,7 +93,7 @@ class TlsTest extends SecureProcessTest {
         first().stop();
         secrets().issue(cluster.name(), first().id(), List.of("elsewhere.example"), Secrets.USUAL_LIFE);
         cluster.startAll();
-        await("the restart", () -> first().output().split("is up:").length == 3);
+        await("the restart", () -> first().output().contains("is ready"));
         assertThat(appendWith(showing(admin))).isInstanceOf(AppendResult.Refused.class);
     }
 
