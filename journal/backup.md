@@ -43,3 +43,11 @@ Both showed in the first run on real processes. JRaft takes its voters from its 
 restored cluster never held an election; `init` now appends one entry that names them. And healing compared a restored log
 with a running cluster's, found it different and set it aside, which could as well have happened the other way round. A
 restored node now gives and takes no testimony until it has a history.
+
+## A drill
+
+One run on a shared machine, so the times are rough. Under `onsale` at 4,800 appends a second, a backup was killed in the
+middle of a file and refused by `restore`; the next run lost its source node to SIGKILL and finished from another. The
+restored cluster had the same 627,367 events (238 MB) and the same hash. A full backup took 5.7 s, a check 1.0 s, restoring
+three folders 3.7 s, and starting them 7.5 s, each with a cold JVM. A backup fetches one megabyte at a time, so a first one
+of terabytes would take days at that pace; keeping several requests in flight is the next thing to try.

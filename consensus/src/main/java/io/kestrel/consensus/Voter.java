@@ -200,7 +200,9 @@ final class Voter implements Consensus {
         Member leader = leader();
         if (leader == null)
             return Diagnosis.leaderless(supervisor.report(), supervisor.peers(), voters(), context.quorum());
-        return caughtUp ? null : "this node to catch up with " + leader.id() + ". It does so by itself.";
+        if (caughtUp) return null;
+        if (leader.id().equals(context.id())) return "this node to apply its own log. It does so by itself.";
+        return "this node to catch up with " + leader.id() + ". It does so by itself.";
     }
 
     private void logLongWaits() {
