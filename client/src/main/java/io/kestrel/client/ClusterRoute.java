@@ -146,7 +146,7 @@ final class ClusterRoute extends Route {
         if (members.all().size() == 1) return;
         boolean stalled = exchange.stalledTicks(Call.Kind.READ) >= READ_PATIENCE_TICKS;
         int patience = stalled ? READ_PATIENCE_TICKS : LONE_READ_PATIENCE_TICKS;
-        if (!exchange.hasWaited(patience)) return;
+        if (!stalled && !exchange.hasBeenOvertakenBy(patience)) return;
         if (!move(exchange, Call.Kind.READ, call -> patience * call.attempts, node)
                 .isEmpty()) avoid(node);
     }

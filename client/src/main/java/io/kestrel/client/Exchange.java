@@ -63,6 +63,7 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     private final int[] stalledTicks = new int[Call.Kind.values().length];
 
     private long lastId;
+    private long newestAnsweredTick;
     private int silentTicks;
     private boolean flushDue;
     private boolean pingDue;
@@ -121,12 +122,12 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
         if (++silentTicks >= PING_AFTER_TICKS) ping();
     }
 
-    /** Whether any call has been here this long. */
-    boolean hasWaited(int ticks) {
+    /** Whether a call still waits although one sent this much later has been answered. In a mere queue none does. */
+    boolean hasBeenOvertakenBy(int ticks) {
         Attempt oldest = unanswered.isEmpty()
                 ? unsent.peek()
                 : unanswered.values().iterator().next();
-        return oldest != null && route.loop.ticks() - oldest.startTick >= ticks;
+        return oldest != null && newestAnsweredTick - oldest.startTick >= ticks;
     }
 
     /** The calls of this kind that have waited here for longer than {@code patienceTicks} allows them. */
@@ -220,6 +221,7 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
             Wire.Reply reply = replies.getReplies(i);
             Attempt attempt = unanswered.remove(reply.getId());
             if (attempt == null) continue;
+            newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
             underWay[attempt.call.kind.ordinal()]--;
             stalledTicks[attempt.call.kind.ordinal()] = 0;
             if (!route.settle(attempt.call, reply) && attempt.isCurrent()) route.attemptFailed(attempt.call, node);

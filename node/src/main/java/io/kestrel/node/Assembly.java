@@ -82,7 +82,7 @@ final class Assembly implements AutoCloseable {
         Workers workers = own(Workers.start(
                 size.workerThreads(), size.mostQueuedCalls(), new Failures(this::onDamage), config.onFatal()));
         AppliedLog applied = new AppliedLog(log, bootHead, consensus::durableIndex, size.recentBytes());
-        IndexedLog indexed = new IndexedLog(workers.deadlines());
+        IndexedLog indexed = new IndexedLog(workers.deadlines(), workers.answers());
         Indexer indexer = own(new Indexer(
                 config.folder().resolve("index"),
                 size.index(),

@@ -39,8 +39,8 @@ public record NodeSize(
                 ? LogOptions.defaults().withScrubbing(MIB, Duration.ofMinutes(1))
                 : LogOptions.defaults();
         CommitTuning commit = new CommitTuning(
-                WindowSize.of(Math.clamp(heapBytes >> 11, 1 << 14, 1 << 21)),
-                Math.min(heapBytes / 16, 256L * MIB),
+                WindowSize.of(Math.clamp(heapBytes >> 11, 1 << 14, 1 << 18)),
+                Math.min(heapBytes / 16, 48L * MIB),
                 2 * MIB,
                 8,
                 Duration.ofNanos(700_000),
@@ -50,9 +50,9 @@ public record NodeSize(
                 log.withSegmentBytes(Math.clamp(heapBytes / 16, 4 * MIB, 128 * MIB)),
                 index,
                 commit,
-                Math.min(heapBytes / 32, 32L * MIB),
+                Math.min(heapBytes / 32, 128L * MIB),
                 Math.clamp(cores / 2, 2, 16),
-                Math.clamp(heapBytes >> 14, 4096, 200_000),
+                Math.clamp(heapBytes >> 14, 4096, 32_768),
                 Duration.ofMillis(4));
     }
 

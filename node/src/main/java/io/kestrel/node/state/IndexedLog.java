@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The newest view of the index, which is the head that this node reads as of, and those who wait for a newer one. */
@@ -16,13 +17,16 @@ public final class IndexedLog {
     private record Waiter(long position, CompletableFuture<IndexView> reached) {}
 
     private final Deadlines deadlines;
+    private final Executor waking;
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::position));
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private int tidyAtSize;
     private volatile @Nullable IndexView view;
     private volatile long head;
 
-    public IndexedLog(Deadlines deadlines) {
+    /** @param waking runs what the waiters do next */
+    public IndexedLog(Deadlines deadlines, Executor waking) {
+        this.waking = waking;
         this.deadlines = deadlines;
     }
 
@@ -76,7 +80,10 @@ public final class IndexedLog {
                 reached.add(waiters.remove());
         }
         listeners.forEach(Runnable::run);
-        for (Waiter waiter : reached) waiter.reached().complete(newest);
+        // Not on the indexer's thread: the further it lags the more readers wait, and serving them would keep it
+        // behind.
+        if (!reached.isEmpty())
+            waking.execute(() -> reached.forEach(waiter -> waiter.reached().complete(newest)));
     }
 
     void withdraw() {
