@@ -25,6 +25,7 @@ final class ClusterRoute extends Route {
     private static final int SHUN_TICKS = Loop.ticksIn(2_000);
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
     private static final int FIND_HEAD_MILLIS = 900;
+    private static final int REPLICA_PATIENCE_MILLIS = 5;
     private static final int FIRST_WAVE = 16;
 
     private final Members members;
@@ -55,6 +56,8 @@ final class ClusterRoute extends Route {
         Node node = call.kind == Call.Kind.APPEND ? members.forAppends() : nodeForRead(call);
         if (node != null) {
             node.exchange().send(call);
+            if (!node.voter && call.hurriedTo > 0 && call.attempts == 1)
+                loop.eventLoop.schedule(() -> askAVoterToo(call), REPLICA_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
         } else {
             if (call.attempts == 0) call.setBack("no node can be reached");
             retry(call);
@@ -66,6 +69,13 @@ final class ClusterRoute extends Route {
         Node replica = call.attempts == 0 ? members.replicaReader() : null;
         boolean suits = replica != null && call.hurriedTo <= Math.max(seenLongAgo, replica.reached);
         return suits ? replica : members.forReads();
+    }
+
+    /** A buyer should not sit out a read replica's pause, or its lag. The first answer counts. */
+    private void askAVoterToo(Call<?> call) {
+        if (call.answer.isDone() || call.attempts != 1) return;
+        Node other = members.forReads();
+        if (other != null && other.voter) other.exchange().send(call);
     }
 
     private void resend(Call<?> call) {

@@ -40,6 +40,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     final AtomicInteger streams = new AtomicInteger();
     final AtomicLong eventsStreamed = new AtomicLong();
 
+    volatile boolean voter = true;
+
     /** Keeps its connections and says nothing. */
     volatile boolean frozen;
     /** Its log ends here, though it still talks to clients. */
@@ -223,7 +225,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                 status.addMembersBuilder()
                         .setId("n" + node.number)
                         .setGrpcAddress(node.address)
-                        .setVoter(true);
+                        .setVoter(node.voter);
             out.onNext(status.build());
             out.onCompleted();
         }

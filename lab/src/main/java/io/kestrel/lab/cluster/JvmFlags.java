@@ -72,9 +72,12 @@ public final class JvmFlags {
     public static List<String> small() {
         List<String> flags = new ArrayList<>(required());
         flags.addAll(List.of(
-                "-Xms24m",
-                "-Xmx72m",
+                // A heap that grows, or a small metaspace, costs a full collection at each step.
+                "-Xms68m",
+                "-Xmx68m",
                 "-Xmn12m",
+                "-XX:MetaspaceSize=64m",
+                "-XX:TrimNativeHeapInterval=5000",
                 "-XX:+UseSerialGC",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:TieredStopAtLevel=1",
