@@ -41,6 +41,9 @@ Reading the doors for this found two holes that had nothing to do with tokens: a
 every budget, and a gRPC call that never sent its message was free. Both are now charged to their connection.
 Poking a running node found a third: gRPC logged a stack trace of some 35 lines for each bad frame, from anyone.
 
+Faults were planted to see that the tests notice. The flood of unfinished requests did not notice the loss of both memory
+limits: the node still served afterwards. It stays, and `LobbyTest` and `HeadMeterTest` now hold those limits exactly.
+
 ## A wrong turn
 
 The first version took the token as a Basic password too, so that a browser would ask for it. But a browser then adds it to

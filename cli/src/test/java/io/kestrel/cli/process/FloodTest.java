@@ -43,7 +43,7 @@ class FloodTest extends SecureProcessTest {
     }
 
     @Test
-    void unfinishedRequestsTwiceTheSizeOfTheHeapDoNotFillIt() throws IOException {
+    void aNodeStillServesAfterUnfinishedRequestsTwiceTheSizeOfItsHeap() throws IOException {
         byte[] unfinished = ("GET /" + "x".repeat(250_000)).getBytes(StandardCharsets.US_ASCII);
         var sockets = secrets().trust().getSocketFactory();
 
