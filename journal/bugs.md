@@ -24,3 +24,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A restarted node could not listen, because an outgoing connection had been given its port. The harness assumed that such ports begin at 32768, and on that machine they began at 16384; the default port, 50051, is open to the same. The harness now asks the kernel, and connections from peers and the Java client no longer keep a listener out. `FreePortsTest`, `PeerNetworkTest.aNodeCanListenOnAPortThatAnotherNodesOutgoingConnectionWasGiven`
 - A new voter whose disk filled up during its first start exited with a stack trace, and stayed down when room returned. A start now waits for room, as a running node does. `FullDiskAtStartTest`
 - With the cores oversubscribed, HTTP appends were answered 3 to 5 s past their deadline, mostly by a node that had just started. A deadline begins when the request is read, and HTTP shared its event loops with the backlog of the gRPC streams and took 16 new connections a turn. It now has loops of its own. `HttpAppendTest.appendsAreAnsweredWhileGrpcStreamsKeepEveryLoopOfTheirsBusy`
+- After a freeze of 3 s, a node kept no deadline for 12 s more. The sweeper rests four times as long as its last sweep took, and the freeze fell inside one. The rest is now 200 ms at most. `DeadlinesTest`

@@ -8,12 +8,15 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /** Sweeps the calls in progress for overdue ones. Nearly all finish between two sweeps, so none needs a timer of its own. */
 public final class Deadlines implements AutoCloseable {
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** A sweep in which the process was paused looks like a very long one. */
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     public interface Watched {
         /** Gives up on the call if it is overdue. Returns whether it is over, for that or any other reason. */
@@ -22,10 +25,16 @@ public final class Deadlines implements AutoCloseable {
 
     private final Queue<Watched> arrivals = new MpscUnboundedArrayQueue<>(1024);
     private final List<Watched> watched = new ArrayList<>();
+    private final LongSupplier clock;
     private final Loop loop;
     private volatile boolean closed;
 
     public Deadlines(Consumer<Throwable> onFatal) {
+        this(System::nanoTime, onFatal);
+    }
+
+    Deadlines(LongSupplier clock, Consumer<Throwable> onFatal) {
+        this.clock = clock;
         loop = new Loop("deadlines", this::sweep, onFatal);
         loop.start();
     }
@@ -48,7 +57,7 @@ public final class Deadlines implements AutoCloseable {
     }
 
     public void after(Duration delay, Runnable action) {
-        long dueNanos = System.nanoTime() + delay.toNanos();
+        long dueNanos = clock.getAsLong() + delay.toNanos();
         watch(nowNanos -> {
             if (nowNanos - dueNanos < 0) return false;
             if (!closed) action.run();
@@ -59,15 +68,15 @@ public final class Deadlines implements AutoCloseable {
     private synchronized long sweep() {
         if (watched.isEmpty() && arrivals.isEmpty()) return Loop.UNTIL_SIGNALLED;
         for (Watched call = arrivals.poll(); call != null; call = arrivals.poll()) watched.add(call);
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getAsLong();
         watched.removeIf(call -> call.isOver(nowNanos));
         // A long queue is swept less often, so that sweeping it does not add to the overload.
-        return Math.max(SWEEP_NANOS, 4 * (System.nanoTime() - nowNanos));
+        return Math.clamp(4 * (clock.getAsLong() - nowNanos), SWEEP_NANOS, LONGEST_REST_NANOS);
     }
 
     /** Nothing is left to answer the calls that remain, so their deadlines come now. */
     private synchronized void expireAll() {
-        long endOfTimeNanos = System.nanoTime() + Long.MAX_VALUE / 2;
+        long endOfTimeNanos = clock.getAsLong() + Long.MAX_VALUE / 2;
         List<Watched> remaining = new ArrayList<>(watched);
         watched.clear();
         for (Watched call = arrivals.poll(); call != null; call = arrivals.poll()) remaining.add(call);
