@@ -158,7 +158,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         }
     }
 
-    /** The least that the contract allows, or -1 if this node cannot get there. */
+    /** The least that the guarantees allow, or -1 if this node cannot get there. */
     private long headFor(Consistency consistency) {
         long needed = consistency instanceof Consistency.AtLeast atLeast
                 ? atLeast.position().value()

@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The contract as a list and a scan. */
+/** The store's model as a list and a scan. */
 final class PlainLog {
     private final List<StoredEvent> events = new ArrayList<>();
     private final Map<String, Committed> keys = new HashMap<>();

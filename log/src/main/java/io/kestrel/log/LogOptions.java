@@ -60,10 +60,6 @@ public record LogOptions(
         return new LogOptions(segmentBytes, openFiles, bytes, reserveBytes, minFreeBytes, scrubbing, origin);
     }
 
-    public LogOptions withRoom(int reserve, long minFree) {
-        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserve, minFree, scrubbing, origin);
-    }
-
     public LogOptions withScrubbing(long bytesPerSecond, Duration rest) {
         var pace = new Scrubbing(bytesPerSecond, rest);
         return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, pace, origin);

@@ -20,7 +20,10 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the model into kestrel.v1 messages. Event data is shared, not copied. */
+/**
+ * Turns the model into kestrel.v1 messages. Event data is shared, not copied. The busiest messages are sent by {@code
+ * io.kestrel.protocol.direct} instead; their mappings here are the plain reference that it is tested against.
+ */
 public final class ToWire {
     private ToWire() {}
 

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The contract's model, by scanning a list. It is both the index that the sequencer is given and its judge. */
+/** The store's model, by scanning a list. It is both the index that the sequencer is given and its judge. */
 public final class PlainLog {
     private final List<Event> events = new ArrayList<>();
     private final Map<String, Committed> keys = new HashMap<>();

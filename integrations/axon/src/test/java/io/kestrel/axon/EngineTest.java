@@ -3,6 +3,7 @@ package io.kestrel.axon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
@@ -10,6 +11,8 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -17,9 +20,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
+import org.axonframework.eventsourcing.configuration.EventSourcingConfigurer;
 import org.axonframework.eventsourcing.eventstore.AppendCondition;
 import org.axonframework.eventsourcing.eventstore.AppendEventsTransactionRejectedException;
 import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
+import org.axonframework.eventsourcing.eventstore.EventStorageEngine;
 import org.axonframework.eventsourcing.eventstore.GenericTaggedEventMessage;
 import org.axonframework.eventsourcing.eventstore.SourcingCondition;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
@@ -28,6 +33,7 @@ import org.axonframework.messaging.core.MessageStream;
 import org.axonframework.messaging.core.MessageType;
 import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.GenericEventMessage;
+import org.axonframework.messaging.eventhandling.conversion.EventConverter;
 import org.axonframework.messaging.eventstreaming.EventCriteria;
 import org.axonframework.messaging.eventstreaming.StreamingCondition;
 import org.axonframework.messaging.eventstreaming.Tag;
@@ -72,6 +78,29 @@ class EngineTest {
         assertThatThrownBy(() ->
                         append(AppendCondition.withCriteria(ofSeat).withMarker(marker), List.of(event("Sold", seat))))
                 .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+    }
+
+    @Test
+    void theGuidesConfigurationStoresInKestrel() throws IOException {
+        String example = Files.readString(Path.of("../../docs/integrations.md"))
+                .split("```java\n")[2]
+                .split("```")[0];
+        assertThat(Files.readString(Path.of("src/test/java/io/kestrel/axon/EngineTest.java")))
+                .containsIgnoringWhitespaces(example);
+        KestrelClient client = nodes.client();
+
+        var configurer = EventSourcingConfigurer.create()
+                .registerEventStorageEngine(
+                        config -> new KestrelEventStorageEngine(client, config.getComponent(EventConverter.class)));
+
+        configurer
+                .build()
+                .getComponent(EventStorageEngine.class)
+                .appendEvents(AppendCondition.none(), null, event("Sold", seat))
+                .join()
+                .commit(null)
+                .join();
+        assertThat(typesOf(ofSeat)).containsExactly("Sold");
     }
 
     @Test

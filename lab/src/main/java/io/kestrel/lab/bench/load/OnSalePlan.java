@@ -64,11 +64,6 @@ public record OnSalePlan(
                 seed, rate, servers, fans, seats, shows, crowd, promoUses, readers, followers, dataBytes, time);
     }
 
-    public OnSalePlan withServers(int count) {
-        return new OnSalePlan(
-                seed, rate, count, fans, seats, shows, crowd, promoUses, readers, followers, dataBytes, warmUp);
-    }
-
     public OnSalePlan withCrowd(int buyers, int uses) {
         return new OnSalePlan(
                 seed, rate, servers, fans, seats, shows, buyers, uses, readers, followers, dataBytes, warmUp);
@@ -77,11 +72,6 @@ public record OnSalePlan(
     public OnSalePlan withSubscribers(int toEverything, int toOneShow) {
         return new OnSalePlan(
                 seed, rate, servers, fans, seats, shows, crowd, promoUses, toEverything, toOneShow, dataBytes, warmUp);
-    }
-
-    public OnSalePlan withDataBytes(int mean) {
-        return new OnSalePlan(
-                seed, rate, servers, fans, seats, shows, crowd, promoUses, readers, followers, mean, warmUp);
     }
 
     /** With more seats and fans, if these would run out before the warm-up and {@code time} are over. */
