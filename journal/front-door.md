@@ -22,7 +22,7 @@ of two.
 We chose the batched gRPC stream. Batching does little at the target rate (1.0 to 1.3 requests a message) but grows by
 itself under load, which is when it is needed; on 8 cores it held 2.5M/s. Plain Netty had the better tail on 4 cores but
 no better ceiling, and would cost every other language its generated client. HTTP is Netty's codec on the same event
-loops, with hand-written routes: Armeria's transcoding cannot give the contract's status codes, and its ceiling was a
+loops, with hand-written routes: Armeria's transcoding cannot give our API's status codes, and its ceiling was a
 quarter of grpc-java's.
 
 ## Choices since, by argument and not by measurement

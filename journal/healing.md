@@ -31,8 +31,8 @@ A strict majority alone would keep a node unready that can reach only the leader
 backed since it started may speak for that majority (`Verdict`). Comparing starts before confirmation, so that a different
 log is usually withdrawn before it can win an election and be copied to a follower that lags.
 
-Raft cannot take back what it has applied. Halting would have been simplest, but needs a supervisor, and the contract says
-"automatic". So the node closes its replica, sets the suffix aside, and starts another in the same process.
+Raft cannot take back what it has applied. Halting would have been simplest, but needs a supervisor, and healing is promised to be
+automatic. So the node closes its replica, sets the suffix aside, and starts another in the same process.
 
 ## Scrubbing
 

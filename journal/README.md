@@ -1,0 +1,52 @@
+# Journal
+
+One entry for each decision: the problem, the options, why one was chosen, and the wrong guesses. Figures are those of the
+day, and many are rough. [Performance](../docs/performance.md) has the ones to quote.
+
+## Appends
+
+- [commit-path](commit-path.md): conditions are checked in a small window, and the index only follows
+- [hot-show](hot-show.md): 50,000 buyers on one tag, with turns, groups and a gate
+- [turns](turns.md): how the losers on a hot tag take turns
+- [overload](overload.md): what happens when more is asked than can be done
+- [tail-latency](tail-latency.md): where the slowest appends spent their time
+- [first-version](first-version.md): the first version that sold tickets, against which later ones are measured
+
+## Storage
+
+- [log-format](log-format.md): one set of files as both Raft log and event store
+- [index-layout](index-layout.md): a tag's history is one point look-up
+- [index-compaction](index-compaction.md): why the index compacts in tiers
+- [healing](healing.md): repair in place, entry by entry
+- [backup](backup.md): a backup is the committed batches, byte for byte
+
+## Replication
+
+- [consensus-library](consensus-library.md): four libraries tried, and why SOFAJRaft
+- [rejoin-rules](rejoin-rules.md): coming back safely with an old or empty disk
+- [failover](failover.md): changing leader quickly, and only when needed
+- [read-replicas](read-replicas.md): a tree that arranges itself
+
+## Clients and operators
+
+- [front-door](front-door.md): a batched gRPC stream, and HTTP beside it
+- [client](client.md): failing over without a storm
+- [umadb-layer](umadb-layer.md): serving UmaDB's clients, which send no key
+- [security](security.md): where tokens live, and revoking them on open streams
+- [monitoring](monitoring.md): metrics and a console that fit a small node
+
+## Evidence
+
+- [torture](torture.md): judging every answer against the final log
+- [bugs](bugs.md): each bug that a fault test found, and the test that keeps it away
+- [benchmark-driver](benchmark-driver.md): holding a stated load on a stock that is selling out
+- [local-cluster](local-cluster.md): real processes on one machine, with no orphans
+
+## Experiments and paths not taken
+
+Nothing here is part of the build.
+
+- [spikes](paths/spikes/README.md): the throwaway programs that chose the design
+- [rejoin-extended](paths/rejoin-extended/README.md): a model of the rejoin rules
+- [index-levelled-compaction](paths/index-levelled-compaction/README.md): the compaction that lost
+- [prepared-files](paths/prepared-files): a probe of what a sync costs
