@@ -190,8 +190,10 @@ public final class UpCommand implements Callable<Integer> {
         for (LocalNode node : cluster.nodes()) {
             Optional<NodeStatus> status = node.status();
             if (status.isEmpty()) return node + " is starting";
-            if (!status.get().ready())
-                return node + " is waiting: " + status.get().waitingFor();
+            if (status.get().ready()) continue;
+            String reason = String.valueOf(status.get().waitingFor());
+            // A node that is not founded yet advises its operator to run init, which this command does itself.
+            return node + (reason.contains("kestrel init") ? " is waiting for the others" : " is waiting: " + reason);
         }
         return "almost there";
     }
