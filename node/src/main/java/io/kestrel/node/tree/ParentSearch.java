@@ -49,6 +49,7 @@ final class ParentSearch implements AutoCloseable {
     private volatile boolean closed;
     private @Nullable Outlook hearsay;
     private long retryMillis = FIRST_RETRY_MILLIS;
+    private long searchAtNanos = System.nanoTime();
     private long improveAtNanos = System.nanoTime();
 
     ParentSearch(
@@ -79,6 +80,9 @@ final class ParentSearch implements AutoCloseable {
     }
 
     private long turn() {
+        // Parents that adopt this node and then fail it must not make it spin.
+        long restNanos = searchAtNanos - System.nanoTime();
+        if (restNanos > 0) return restNanos;
         Member parent = place.parent();
         if (parent != null) hearsay = place.above();
         if (place.disputedIndex() != Place.UNDISPUTED) {
@@ -92,6 +96,7 @@ final class ParentSearch implements AutoCloseable {
             improve(parent, outlook);
             return jittered(REVIEW_MILLIS);
         }
+        searchAtNanos = System.nanoTime() + jittered(FIRST_RETRY_MILLIS);
         return search(everyLead(), Integer.MAX_VALUE) ? Loop.AGAIN : retryLater();
     }
 

@@ -96,6 +96,14 @@ public record FleetPlan(
         return Math.min(voterHosts + server % serverHosts(), hosts.size() - 1);
     }
 
+    /** How many read replicas fail on the machines before {@code host}. Those on all make a tenth of the nodes. */
+    int victimsBefore(int host) {
+        long replicasBefore = IntStream.range(VOTERS, VOTERS + replicas())
+                .filter(node -> hostOfNode(node) < host)
+                .count();
+        return (int) (replicasBefore * Math.min(replicas(), Math.max(2, nodes / 10)) / replicas());
+    }
+
     List<String> jvmFlagsOn(int host) {
         if (!large) return JvmFlags.small();
         long sharing = IntStream.range(0, VOTERS + replicas())

@@ -35,15 +35,18 @@ final class Havoc {
     private final List<FleetNode> cutOff = new ArrayList<>();
     private final int inner;
 
-    /** @param voters those on this machine that are to be killed too */
-    Havoc(List<FleetNode> replicas, int victims, List<FleetNode> voters, RandomGenerator random) {
+    /**
+     * @param earlier how many victims the machines before this one have, so that the two faults take turns across all
+     * @param voters those on this machine that are to be killed too
+     */
+    Havoc(List<FleetNode> replicas, int earlier, int victims, List<FleetNode> voters, RandomGenerator random) {
         List<FleetNode> others = new ArrayList<>(replicas);
         Collections.shuffle(others, random);
         List<FleetNode> chosen = new ArrayList<>(
                 others.stream().filter(Havoc::isInner).limit((victims + 1) / 2).toList());
         others.removeAll(chosen);
         chosen.addAll(others.subList(0, victims - chosen.size()));
-        for (int i = 0; i < chosen.size(); i++) (i % 2 == 0 ? cutOff : killed).add(chosen.get(i));
+        for (int i = 0; i < chosen.size(); i++) ((earlier + i) % 2 == 0 ? cutOff : killed).add(chosen.get(i));
         killed.addAll(voters);
         inner = (int) Stream.concat(killed.stream(), cutOff.stream())
                 .filter(Havoc::isInner)

@@ -172,11 +172,11 @@ public final class Host implements AutoCloseable {
 
     private Havoc chooseVictims() {
         String follower = leader().map(NodeStatus::node).orElse("").equals("n2") ? "n3" : "n2";
-        int victims = Math.min(
-                replicas().size(), Math.ceilDiv(replicas().size() * Math.max(2, plan.nodes() / 10), plan.replicas()));
+        int earlier = plan.victimsBefore(number);
         return new Havoc(
                 replicas(),
-                victims,
+                earlier,
+                plan.victimsBefore(number + 1) - earlier,
                 voters().stream().filter(voter -> voter.id.equals(follower)).toList(),
                 new SplittableRandom(plan.seed() + number));
     }
