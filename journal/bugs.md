@@ -25,3 +25,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A new voter whose disk filled up during its first start exited with a stack trace, and stayed down when room returned. A start now waits for room, as a running node does. `FullDiskAtStartTest`
 - With the cores oversubscribed, HTTP appends were answered 3 to 5 s past their deadline, mostly by a node that had just started. A deadline begins when the request is read, and HTTP shared its event loops with the backlog of the gRPC streams and took 16 new connections a turn. It now has loops of its own. `HttpAppendTest.appendsAreAnsweredWhileGrpcStreamsKeepEveryLoopOfTheirsBusy`
 - After a freeze of 3 s, a node kept no deadline for 12 s more. The sweeper rests four times as long as its last sweep took, and the freeze fell inside one. The rest is now 200 ms at most. `DeadlinesTest`
+- Small nodes grew to 880 MiB in `bench fleet`. Direct reads of old segments went into a heap buffer, for which Java 25 borrows a native one and drops it unfreed if it is unaligned. `ReadAhead` now brings its own. No unit test: the bench holds every process against 200 MiB.
+- A leader with a 72 MiB heap ran out of it in `bench fleet`, in the stage in which a follower is killed and returns. Messages to a follower now shrink with the heap. `BenchCommandTest.aFleetHealsToOneHashAfterItsFaults` runs that stage, but at a rate too low to show it; the full bench does.

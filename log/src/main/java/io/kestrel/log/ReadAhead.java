@@ -2,6 +2,7 @@ package io.kestrel.log;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
@@ -17,15 +18,19 @@ final class ReadAhead implements Closeable {
     /** Pieces begin at multiples of this, which suits direct I/O with any block size. */
     private static final int MAX_WINDOW_BYTES = 256 << 10;
 
+    private static final int ALIGNMENT = 4096;
+
     private final FileChannel file;
+    private final boolean direct;
     private final LongConsumer onBytesRead;
     private final long size;
     private final byte[] window;
     private long windowOffset;
     private int windowBytes;
 
-    private ReadAhead(FileChannel file, LongConsumer onBytesRead) throws IOException {
+    private ReadAhead(FileChannel file, boolean direct, LongConsumer onBytesRead) throws IOException {
         this.file = file;
+        this.direct = direct;
         this.onBytesRead = onBytesRead;
         try {
             this.size = file.size();
@@ -37,7 +42,7 @@ final class ReadAhead implements Closeable {
     }
 
     static ReadAhead of(Path segment, LongConsumer onBytesRead) throws IOException {
-        return new ReadAhead(FileChannel.open(segment), onBytesRead);
+        return new ReadAhead(FileChannel.open(segment), false, onBytesRead);
     }
 
     /** Reads the disk itself and leaves nothing in the page cache, where the file system can do that. */
@@ -48,7 +53,7 @@ final class ReadAhead implements Closeable {
         try {
             direct = FileChannel.open(segment, StandardOpenOption.READ, directOption());
             // Some file systems open such a file, and refuse only to read it.
-            var in = new ReadAhead(direct, onBytesRead);
+            var in = new ReadAhead(direct, true, onBytesRead);
             in.load(0);
             return in;
         } catch (IOException | UnsupportedOperationException e) {
@@ -103,13 +108,26 @@ final class ReadAhead implements Closeable {
     private void load(long offset) throws IOException {
         windowOffset = offset;
         windowBytes = 0;
-        var buffer = ByteBuffer.wrap(window);
+        if (direct) {
+            // Given a heap buffer, Java 25 borrows a native one, and never frees those that it finds unaligned.
+            try (Arena arena = Arena.ofConfined()) {
+                ByteBuffer aligned = arena.allocate(window.length, ALIGNMENT).asByteBuffer();
+                windowBytes = fill(aligned, offset);
+                aligned.get(0, window, 0, windowBytes);
+            }
+        } else {
+            windowBytes = fill(ByteBuffer.wrap(window), offset);
+        }
+        onBytesRead.accept(windowBytes);
+    }
+
+    private int fill(ByteBuffer buffer, long offset) throws IOException {
+
         // Direct I/O refuses to begin within a block, even just to report the end of the file.
         while (buffer.hasRemaining() && offset + buffer.position() < file.size()) {
             if (file.read(buffer, offset + buffer.position()) < 0) break;
         }
-        windowBytes = buffer.position();
-        onBytesRead.accept(windowBytes);
+        return buffer.position();
     }
 
     private int available(long offset) {
