@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.protocol.loop.Napping;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -36,7 +35,7 @@ public final class ClientRuntime implements AutoCloseable {
                 new MultiThreadIoEventLoopGroup(
                         threads,
                         new DefaultThreadFactory("kestrel-client", true),
-                        epoll ? EpollIoHandler.newFactory(0, Napping::new) : NioIoHandler.newFactory()) {
+                        epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
                     @Override
                     protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
                         return new SingleThreadIoEventLoop(

@@ -20,8 +20,8 @@ import java.util.function.Supplier;
  * Once others have to wait, the one that has sat longest is cut off, and can resume where it was.
  */
 final class PagePool {
-    /** The store ends a page at 512 KiB, with one event of up to a megabyte beyond that. */
-    private static final int LARGEST_PAGE_KIB = 1700;
+    /** The store ends a page at 2 MiB, with one event of up to a megabyte beyond that. */
+    private static final int LARGEST_PAGE_KIB = 3300;
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
     private static final long PATIENCE_MILLIS = 50;

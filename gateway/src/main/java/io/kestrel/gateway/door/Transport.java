@@ -3,7 +3,6 @@ package io.kestrel.gateway.door;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.gateway.access.Lobby;
 import io.kestrel.model.StartupException;
-import io.kestrel.protocol.loop.Napping;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
@@ -47,7 +46,7 @@ public final class Transport implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
-                epoll ? EpollIoHandler.newFactory(0, Napping::new) : NioIoHandler.newFactory());
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     public EventLoopGroup loops() {

@@ -9,7 +9,8 @@ import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 
 record LogSnapshot(IndexView view, AppliedLog applied, Failures failures) implements Snapshot {
-    private static final int PAGE_BYTES = 512 << 10;
+    /** A reader gets one page for each turn of a busy event loop, and must still outrun 80 MB of events a second. */
+    private static final int PAGE_BYTES = 2 << 20;
 
     @Override
     public Position head() {

@@ -47,7 +47,7 @@ public record OnSalePlan(
                 scale < 0.1 ? 1 : 4,
                 scaled(400, scale, 2),
                 FULL_DATA_BYTES,
-                Duration.ofSeconds(20));
+                Duration.ofSeconds(40));
     }
 
     public Rules rules() {
