@@ -23,8 +23,8 @@ import java.util.function.Function;
 
 /** Finds a view of the index that reaches far enough, and answers from it. */
 public final class Reads {
-    /** An answer in one piece stays well within a message. */
-    private static final int ANSWER_BYTES = 3 << 20;
+    /** An answer in one piece stays well within a message. It is held several times over, which a small heap cannot afford. */
+    private static final int ANSWER_BYTES = Runtime.getRuntime().maxMemory() < 128 << 20 ? 256 << 10 : 3 << 20;
 
     private final Readiness readiness;
     private final AppliedLog applied;
