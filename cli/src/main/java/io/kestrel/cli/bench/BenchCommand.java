@@ -10,6 +10,7 @@ import io.kestrel.lab.bench.onsale.OnSaleScenario;
 import io.kestrel.lab.bench.peers.*;
 import io.kestrel.lab.bench.scale.CatchUpScenario;
 import io.kestrel.lab.bench.scale.HistoryScenario;
+import io.kestrel.lab.bench.spread.OverloadScenario;
 import io.kestrel.lab.bench.spread.SpreadScenario;
 import io.kestrel.lab.bench.storm.Manner;
 import io.kestrel.lab.bench.storm.StormScenario;
@@ -55,6 +56,19 @@ public final class BenchCommand {
             @Option(names = "--peers", description = "Measure PostgreSQL, etcd and UmaDB in the same way.")
                     boolean peers) {
         return runner.run(new SpreadScenario(peers ? List.of(new Postgres(), new Etcd(), new UmaDb()) : List.of()));
+    }
+
+    @Command(description = "Three times the peak rate, and the same again while the leader is killed.")
+    int overload(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--pin",
+                            split = "/",
+                            paramLabel = "CORES",
+                            description = "Each node's cores, as for taskset: 0-3/4-7/8-11.")
+                    @Nullable
+                    List<String> nodeCores) {
+        return runner.run(new OverloadScenario(nodeCores == null ? List.of() : nodeCores));
     }
 
     @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")

@@ -53,6 +53,14 @@ class BenchCommandTest {
     }
 
     @Test
+    void overloadKillsTheLeaderInMidRush() throws IOException {
+        JsonNode result = bench("overload --scale 0.002 --rate 20 --warm-up 1 --seconds 1");
+
+        assertThat(result.get("electionsAfterKill").asInt()).isPositive();
+        assertThat(result.has("shareOfPeak") && result.has("recoverySeconds")).isTrue();
+    }
+
+    @Test
     void aSecureRunPassesItsAudit() throws IOException {
         JsonNode result = bench("onsale --secure --no-floor --nodes 1 --scale 0.002 --warm-up 1 --seconds 2");
 

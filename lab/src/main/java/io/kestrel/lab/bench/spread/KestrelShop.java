@@ -18,9 +18,13 @@ final class KestrelShop implements Shop {
     private final String prefix;
 
     KestrelShop(TestBed bed) {
+        this(bed, SERVERS);
+    }
+
+    KestrelShop(TestBed bed, int serverCount) {
         this.bed = bed;
         meter = new Meter(bed.timeline(), bed.processes(), MOST_IN_FLIGHT);
-        servers = new ApplicationServers(bed, SERVERS, Rules.STANDARD, meter);
+        servers = new ApplicationServers(bed, serverCount, Rules.STANDARD, meter);
         prefix = bed.idPrefix();
     }
 

@@ -1,0 +1,86 @@
+package io.kestrel.lab.bench.spread;
+
+import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.load.Payloads;
+import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.measure.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Simple purchases, at a rate that can be changed from one moment to the next. */
+final class Rush implements AutoCloseable {
+    private static final int PACERS = 2;
+    private static final int TOP_UPS_PER_SECOND = 1_000;
+    private static final int SHOWS = 3_000;
+    /** So many that buyers hardly ever meet. */
+    private static final long SEATS = 1_000_000_000;
+
+    private final Shop shop;
+    private final Meter meter;
+    private final Payloads payloads;
+    private final SplittableRandom seeds;
+    private final List<Pacer> pacers = new ArrayList<>();
+
+    Rush(Shop shop, long seed) {
+        this.shop = shop;
+        meter = shop.meter();
+        payloads = new Payloads(seed, OnSalePlan.FULL_DATA_BYTES);
+        seeds = new SplittableRandom(seed);
+    }
+
+    /** From now on buyers arrive at this rate, whether or not earlier ones have been answered. */
+    void offer(double perSecond) {
+        close();
+        for (int i = 0; i < PACERS; i++) {
+            Pacer pacer = newPacer();
+            pacer.repeat(_ -> perSecond / PACERS, intended -> buy(pacer.random(), intended));
+        }
+    }
+
+    /** From now on a buyer arrives whenever one leaves, which keeps the store busy and never overloads it. */
+    void keepUnderWay(int buyers) {
+        close();
+        Pacer pacer = newPacer();
+        pacer.repeat(_ -> TOP_UPS_PER_SECOND, intended -> {
+            for (int room = buyers - meter.inFlight(); room > 0; room--) buy(pacer.random(), intended);
+        });
+    }
+
+    Phase measure(Duration length) {
+        meter.endPhase();
+        Pacer.sleep(length);
+        return meter.endPhase();
+    }
+
+    List<Phase> measureSlices(Duration slice, long count) {
+        List<Phase> slices = new ArrayList<>();
+        meter.endPhase();
+        long start = System.nanoTime();
+        for (int i = 1; i <= count; i++) {
+            Pacer.sleepUntil(start + i * slice.toNanos());
+            slices.add(meter.endPhase());
+        }
+        return slices;
+    }
+
+    private Pacer newPacer() {
+        pacers.add(new Pacer("bench-pacer-" + pacers.size(), seeds.split()));
+        return pacers.getLast();
+    }
+
+    private void buy(SplittableRandom random, long intendedNanos) {
+        long seat = random.nextLong(SEATS);
+        shop.buy(
+                new Purchase(seat, random.nextLong(SEATS), (int) (seat % SHOWS), payloads.next(random)), intendedNanos);
+    }
+
+    /** Stops the arrivals. They can be started again. */
+    @Override
+    public void close() {
+        pacers.forEach(Pacer::close);
+        pacers.clear();
+    }
+}
