@@ -24,6 +24,13 @@ abstract class Call<T> {
     /** For the read of a decision: the position that it must reach, or the largest number if it is fresh. Otherwise 0. */
     long hurriedTo;
 
+    /** The append of a decision, whose read would be wasted and go stale if it waited behind new calls. */
+    boolean finishesEarlierWork;
+
+    // For the Throttle: whether it has let the call go, and since when the call has been waiting or in flight.
+    boolean inFlight;
+    long sinceNanos;
+
     /** Why the last attempt failed, and how long its node asked us to wait. */
     AppendResult.Refused setback = new AppendResult.Refused("no node answered in time", Duration.ZERO);
 

@@ -22,6 +22,7 @@ final class ClusterRoute extends Route {
     private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
     private static final int APPEND_PATIENCE_TICKS = Loop.ticksIn(100);
     private static final int REVIEW_EVERY_TICKS = Loop.ticksIn(50);
+    private static final int ADJUST_EVERY_TICKS = Loop.ticksIn(100);
     private static final int SHUN_TICKS = Loop.ticksIn(2_000);
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
     private static final int FIND_HEAD_MILLIS = 900;
@@ -31,6 +32,7 @@ final class ClusterRoute extends Route {
     private final Members members;
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
+    private final Throttle throttle = new Throttle(this::dispatch);
     private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
@@ -49,6 +51,16 @@ final class ClusterRoute extends Route {
         this.members = new Members(this, seeds);
         this.history = history;
         this.decider = new Decider(new WholeReads(this, true), loop::later, mostCalls);
+    }
+
+    @Override
+    boolean begin(Call<?> call) {
+        return throttle.offer(call, System.nanoTime());
+    }
+
+    @Override
+    void ended(Call<?> call) {
+        throttle.ended(call);
     }
 
     @Override
@@ -98,8 +110,11 @@ final class ClusterRoute extends Route {
     @Override
     void succeeded(Call<?> call, long reach) {
         see(reach);
+        long nowNanos = System.nanoTime();
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
+        else if (call.attempts == 1) throttle.sample(call, nowNanos);
         retries(call.kind).succeeded();
+        throttle.release(nowNanos);
     }
 
     @Override
@@ -109,6 +124,7 @@ final class ClusterRoute extends Route {
         } else if (members.learn(node, replies)) {
             counters.count(Counters.Of.LEADER_CHANGES);
             leaderSinceTick = loop.ticks();
+            throttle.forgetDistance();
             appendRetries.startAfresh(FIRST_WAVE);
             readRetries.startAfresh(FIRST_WAVE);
         }
@@ -136,6 +152,7 @@ final class ClusterRoute extends Route {
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
+        if (loop.ticks() % ADJUST_EVERY_TICKS == reviewPhase) throttle.adjust(nowNanos);
         if (reviewing) decider.expire(nowNanos);
     }
 

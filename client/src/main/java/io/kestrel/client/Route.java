@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Route {
     static final String CLOSED = "the client is closed";
+    private static final String OVERLOADED = "the cluster is overloaded, so the call was not sent";
 
     private static final long SWEEP_REST_NANOS_PER_CALL = 200_000;
     private static final long LONGEST_SWEEP_REST_NANOS = 100_000_000;
@@ -50,6 +51,15 @@ abstract class Route {
     }
 
     abstract void dispatch(Call<?> call);
+
+    /** Takes on a new call. Returns false if the cluster is too busy for it. */
+    boolean begin(Call<?> call) {
+        dispatch(call);
+        return true;
+    }
+
+    /** The call is over, with or without an answer. */
+    void ended(Call<?> call) {}
 
     /** The call's latest attempt was refused, is in doubt or was lost. */
     abstract void attemptFailed(Call<?> call, Node node);
@@ -88,8 +98,14 @@ abstract class Route {
     }
 
     final CompletableFuture<List<AppendResult>> append(Group group, long deadlineNanos) {
+        return append(group, false, deadlineNanos);
+    }
+
+    final CompletableFuture<List<AppendResult>> append(Group group, boolean decided, long deadlineNanos) {
         try {
-            return submit(new AppendCall(group, deadlineNanos));
+            AppendCall call = new AppendCall(group, deadlineNanos);
+            call.finishesEarlierWork = decided;
+            return submit(call);
         } catch (InvalidRequestException invalid) {
             if (group.members().isEmpty()) return CompletableFuture.failedFuture(invalid);
             return CompletableFuture.completedFuture(group.answerAll(invalid.answer()));
@@ -140,11 +156,14 @@ abstract class Route {
             refuse(call, closed ? CLOSED : "this client already has " + mostCalls + " calls under way");
             return;
         }
+        if (!begin(call)) {
+            refuse(call, OVERLOADED);
+            return;
+        }
         if (calls.isEmpty() || call.deadlineNanos - earliestDeadlineNanos < 0)
             earliestDeadlineNanos = call.deadlineNanos;
         calls.add(call);
         counters.count(call.kind == Call.Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
-        dispatch(call);
     }
 
     private static void refuse(Call<?> call, String why) {
@@ -159,20 +178,25 @@ abstract class Route {
         try {
             value = call.interpret(reply);
         } catch (InvalidRequestException invalid) {
-            calls.remove(call);
+            forget(call);
             call.answer.completeExceptionally(invalid);
             return true;
         }
         if (value == null) return false;
-        calls.remove(call);
+        forget(call);
         succeeded(call, call.reach(value));
         call.answer.complete(value);
         return true;
     }
 
     final void giveUp(Call<?> call) {
-        calls.remove(call);
+        forget(call);
         call.giveUp();
+    }
+
+    private void forget(Call<?> call) {
+        calls.remove(call);
+        ended(call);
     }
 
     void tick(long nowNanos) {

@@ -29,7 +29,7 @@ final class WholeReads implements Store {
 
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, long deadlineNanos) {
-        return route.append(group, deadlineNanos);
+        return route.append(group, hurried, deadlineNanos);
     }
 
     @Override
