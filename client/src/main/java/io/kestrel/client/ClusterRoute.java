@@ -32,7 +32,7 @@ final class ClusterRoute extends Route {
     private final Members members;
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
-    private final Throttle throttle = new Throttle(this::dispatch);
+    private final Throttle throttle = new Throttle(this::dispatch, this::shed);
     private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
@@ -54,8 +54,8 @@ final class ClusterRoute extends Route {
     }
 
     @Override
-    boolean begin(Call<?> call) {
-        return throttle.offer(call, System.nanoTime());
+    void begin(Call<?> call) {
+        throttle.offer(call, System.nanoTime());
     }
 
     @Override
@@ -124,7 +124,6 @@ final class ClusterRoute extends Route {
         } else if (members.learn(node, replies)) {
             counters.count(Counters.Of.LEADER_CHANGES);
             leaderSinceTick = loop.ticks();
-            throttle.forgetDistance();
             appendRetries.startAfresh(FIRST_WAVE);
             readRetries.startAfresh(FIRST_WAVE);
         }

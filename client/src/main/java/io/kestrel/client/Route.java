@@ -52,10 +52,9 @@ abstract class Route {
 
     abstract void dispatch(Call<?> call);
 
-    /** Takes on a new call. Returns false if the cluster is too busy for it. */
-    boolean begin(Call<?> call) {
+    /** Takes on a new call. */
+    void begin(Call<?> call) {
         dispatch(call);
-        return true;
     }
 
     /** The call is over, with or without an answer. */
@@ -156,14 +155,17 @@ abstract class Route {
             refuse(call, closed ? CLOSED : "this client already has " + mostCalls + " calls under way");
             return;
         }
-        if (!begin(call)) {
-            refuse(call, OVERLOADED);
-            return;
-        }
         if (calls.isEmpty() || call.deadlineNanos - earliestDeadlineNanos < 0)
             earliestDeadlineNanos = call.deadlineNanos;
         calls.add(call);
         counters.count(call.kind == Call.Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
+        begin(call);
+    }
+
+    /** Refuses a call that was admitted but never sent. */
+    final void shed(Call<?> call) {
+        forget(call);
+        refuse(call, OVERLOADED);
     }
 
     private static void refuse(Call<?> call, String why) {

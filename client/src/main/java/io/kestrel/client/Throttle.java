@@ -1,7 +1,9 @@
 package io.kestrel.client;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,14 +21,18 @@ final class Throttle {
     private static final int NO_LIMIT = Integer.MAX_VALUE;
     private static final long NO_ANSWER = Long.MAX_VALUE;
     private static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long FURTHEST_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long DRIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int GROWTH = 8;
     private static final int CALM_INTERVALS_TO_LIFT = 10;
 
-    // A new call is refused if the oldest has waited for this fraction of its timeout. The first wait is long, to
-    // ride out a burst. Later ones are short, so that little is left to clear when the load eases.
-    private static final int FIRST_WAITS_PER_TIMEOUT = 20;
+    // While more keep coming, a call is refused once it has waited for this fraction of its timeout. The first wait is
+    // long, to ride out a burst. Later ones are short, so that little is left to clear when the load eases.
+    private static final int FIRST_WAITS_PER_TIMEOUT = 40;
     private static final int LATER_WAITS_PER_TIMEOUT = 200;
 
     private final Consumer<Call<?>> send;
+    private final Consumer<Call<?>> refuse;
     private final Queue<Call<?>> waiting = new ArrayDeque<>();
 
     // By kind of call. The quickest ever is put down to distance and disks, not to a queue.
@@ -39,25 +45,22 @@ final class Throttle {
     private boolean heldBackLately;
     private boolean refusing;
 
-    Throttle(Consumer<Call<?>> send) {
+    Throttle(Consumer<Call<?>> send, Consumer<Call<?>> refuse) {
         this.send = send;
-        forgetDistance();
+        this.refuse = refuse;
+        Arrays.fill(quickestEver, FURTHEST_NANOS);
+        Arrays.fill(quickestLately, NO_ANSWER);
     }
 
-    /** Sends the call, now or in its turn. Returns false if it should be refused instead. */
-    boolean offer(Call<?> call, long nowNanos) {
+    /** Sends the call, now or in its turn, or refuses it later. */
+    void offer(Call<?> call, long nowNanos) {
         if (call.finishesEarlierWork || (inFlight < limit && waiting.isEmpty())) {
             start(call, nowNanos);
-            return true;
+            return;
         }
         heldBackLately = true;
-        if (isTooLongFor(call, nowNanos)) {
-            refusing = true;
-            return false;
-        }
         call.sinceNanos = nowNanos;
         waiting.add(call);
-        return true;
     }
 
     /** The call's answer says how long the cluster's queues are: it took one attempt and was not held for a turn. */
@@ -80,6 +83,7 @@ final class Throttle {
     void adjust(long nowNanos) {
         long queueNanos = takeQueueNanos();
         boolean heldBack = heldBackLately || !waiting.isEmpty();
+        List<Call<?>> stale = heldBackLately ? takeStale(nowNanos) : List.of();
         heldBackLately = false;
         calmIntervals = heldBack || queueNanos > TOLERATED_NANOS ? 0 : calmIntervals + 1;
         if (queueNanos > TOLERATED_NANOS) {
@@ -91,15 +95,10 @@ final class Throttle {
             // Every place may be taken by a loser that waits for its turn, and only another call can show that.
             if (!waiting.isEmpty()) startOldest(nowNanos);
         } else if (heldBack) {
-            limit = (int) Math.min(NO_LIMIT, (long) limit + (queueNanos < TOLERATED_NANOS / 10 ? limit : limit / 8));
+            limit = (int) Math.min(NO_LIMIT, (long) limit + (queueNanos < TOLERATED_NANOS / 10 ? limit : GROWTH));
         }
         release(nowNanos);
-    }
-
-    /** Another leader may be further away. */
-    void forgetDistance() {
-        Arrays.fill(quickestEver, NO_ANSWER);
-        Arrays.fill(quickestLately, NO_ANSWER);
+        stale.forEach(refuse);
     }
 
     /** Negative if nothing was answered. */
@@ -107,6 +106,8 @@ final class Throttle {
         long longest = -1;
         for (int kind = 0; kind < quickestLately.length; kind++) {
             if (quickestLately[kind] == NO_ANSWER) continue;
+            // If it is slow even with this few in flight, the node may be further away than the last one was.
+            if (limit == LEAST_LIMIT && quickestEver[kind] < FURTHEST_NANOS) quickestEver[kind] += DRIFT_NANOS;
             quickestEver[kind] = Math.min(quickestEver[kind], quickestLately[kind]);
             longest = Math.max(longest, quickestLately[kind] - quickestEver[kind]);
             quickestLately[kind] = NO_ANSWER;
@@ -114,12 +115,22 @@ final class Throttle {
         return longest;
     }
 
-    private boolean isTooLongFor(Call<?> call, long nowNanos) {
-        while (!waiting.isEmpty() && waiting.element().answer.isDone()) waiting.remove();
-        if (waiting.size() < (refusing ? 1 : LEAST_BACKLOG_TO_REFUSE)) return false;
-        long patienceNanos =
-                (call.deadlineNanos - nowNanos) / (refusing ? LATER_WAITS_PER_TIMEOUT : FIRST_WAITS_PER_TIMEOUT);
-        return nowNanos - waiting.element().sinceNanos > patienceNanos;
+    private List<Call<?>> takeStale(long nowNanos) {
+        List<Call<?>> stale = new ArrayList<>();
+        if (!refusing && waiting.size() < LEAST_BACKLOG_TO_REFUSE) return stale;
+        while (!waiting.isEmpty() && isStale(waiting.element(), nowNanos)) {
+            Call<?> call = waiting.remove();
+            if (call.answer.isDone()) continue;
+            refusing = true;
+            stale.add(call);
+        }
+        return stale;
+    }
+
+    private boolean isStale(Call<?> call, long nowNanos) {
+        long timeoutNanos = call.deadlineNanos - call.sinceNanos;
+        return nowNanos - call.sinceNanos
+                > timeoutNanos / (refusing ? LATER_WAITS_PER_TIMEOUT : FIRST_WAITS_PER_TIMEOUT);
     }
 
     private void startOldest(long nowNanos) {

@@ -6,7 +6,6 @@ import io.kestrel.model.Read;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +14,8 @@ class ThrottleTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final Deque<Call<?>> sent = new ArrayDeque<>();
-    private final Throttle throttle = new Throttle(sent::add);
+    private final Deque<Call<?>> refused = new ArrayDeque<>();
+    private final Throttle throttle = new Throttle(sent::add, refused::add);
     private long nowNanos;
 
     @BeforeEach
@@ -29,18 +29,18 @@ class ThrottleTest {
         offer(5_000);
         pass(2_000);
 
-        assertThat(offer(5_000)).isEqualTo(5_000);
+        offer(5_000);
         assertThat(sent).hasSize(10_000);
     }
 
     @Test
-    void aDistantClusterSetsNoLimit() {
-        throttle.forgetDistance();
-        for (int round = 0; round < 3; round++) {
-            offer(500);
-            assertThat(sent).hasSize(500);
-            answerAllAfter(300);
+    void aClusterThatHasMovedAwayIsNotTakenForBusyForEver() {
+        for (int round = 0; round < 200; round++) {
+            offer(10);
+            answerAllAfter(200);
         }
+        offer(500);
+        assertThat(sent).hasSize(500);
     }
 
     @Test
@@ -56,17 +56,23 @@ class ThrottleTest {
     }
 
     @Test
-    void onlyALongAndOldBacklogRefusesNewCalls() {
+    void aLongBacklogThatKeepsGrowingLosesItsOldestUnsent() {
         congest();
         offer(100);
         pass(600);
-        assertThat(offer(5_000)).isBetween(900, Throttle.LEAST_BACKLOG_TO_REFUSE);
+        assertThat(refused).isEmpty();
+
+        offer(5_000);
+        pass(10);
+        assertThat(refused).hasSize(100 - sent.size() + 1).doesNotContainAnyElementsOf(sent);
     }
 
     @Test
     void aBurstIsServedWholeAndTheLimitIsLiftedAfterwards() {
         congest();
-        assertThat(offer(5_000)).isEqualTo(5_000);
+        offer(5_000);
+        pass(100);
+        pass(1_000);
         int answered = 0;
         for (int interval = 0; interval < 25; interval++) answered += answerAllAfter(1);
         assertThat(answered).isEqualTo(5_000);
@@ -91,11 +97,8 @@ class ThrottleTest {
         answerAllAfter(500);
     }
 
-    /** Returns how many were not refused. */
-    private int offer(int calls) {
-        return IntStream.range(0, calls)
-                .map(i -> throttle.offer(call(), nowNanos) ? 1 : 0)
-                .sum();
+    private void offer(int calls) {
+        for (int i = 0; i < calls; i++) throttle.offer(call(), nowNanos);
     }
 
     private int answerAllAfter(int millis) {

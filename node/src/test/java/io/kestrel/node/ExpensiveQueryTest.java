@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.index.IndexView;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -16,6 +17,8 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.FairPool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -23,6 +26,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +78,29 @@ class ExpensiveQueryTest {
         Read read = new Read(Collections.nCopies(1000, Selection.count(BOTH)), Consistency.ANY);
         assertThatThrownBy(node.store().read(read, Caller.within(1, Duration.ofMillis(20)))::join)
                 .hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void endlessWalksFromManyConnectionsLeaveThreadsForOthers() {
+        IndexView view = node.node.state().indexed().view();
+        AtomicBoolean enough = new AtomicBoolean();
+        Supplier<Long> walk = () -> {
+            while (!enough.get()) view.count(BOTH, 0, Long.MAX_VALUE);
+            return view.count(BOTH, 0, Long.MAX_VALUE);
+        };
+        try (FairPool pool = new FairPool("test", 2, 100, new Failures(_ -> {}))) {
+            List<CompletableFuture<Long>> walks = IntStream.range(0, 3)
+                    .mapToObj(client -> pool.submit(Caller.within(client, Duration.ofHours(1)), walk))
+                    .toList();
+
+            assertThat(pool.submit(Caller.within(3, Duration.ofHours(1)), () -> "answered"))
+                    .succeedsWithin(Duration.ofSeconds(60));
+
+            enough.set(true);
+            assertThat(walks).allSatisfy(count -> assertThat(count.join()).isEqualTo(MEETINGS));
+        } finally {
+            enough.set(true);
+        }
     }
 
     private static Append tolerating(long meetings) {

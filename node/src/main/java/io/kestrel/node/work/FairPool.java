@@ -1,20 +1,26 @@
 package io.kestrel.node.work;
 
+import io.kestrel.index.OutOfTimeException;
 import io.kestrel.index.TimeLimit;
 import io.kestrel.node.Caller;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /**
  * Threads for work that may wait on the disk. Clients take turns, and none gets more than half the threads, so one
- * with many or expensive requests delays mostly itself.
+ * with many or expensive requests delays mostly itself. All long walks of the index count as one client's, so that
+ * opening more connections does not get them more threads.
  */
 public final class FairPool implements AutoCloseable {
+    private static final long LONG_WALKERS = Long.MIN_VALUE;
+    private static final long LONG_WALK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition workArrived = lock.newCondition();
     private final Map<Long, Client> clients = new HashMap<>();
@@ -47,7 +53,8 @@ public final class FairPool implements AutoCloseable {
     }
 
     /** Fails as unavailable, with the work not begun, if the queue is full or the deadline passes first. Work
-     * that is still walking the index at the deadline is ended. */
+     * that is still walking the index at the deadline is ended. A long walk is ended once before that and begun again, so work must have no
+     * effect until it has walked. */
     public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work) {
         Task<T> task = new Task<>(caller, work, new CompletableFuture<>());
         return enqueue(task) ? task.result() : CompletableFuture.failedFuture(Unavailable.overloaded());
@@ -105,9 +112,16 @@ public final class FairPool implements AutoCloseable {
     }
 
     private <T> void run(Task<T> task) {
+        Caller caller = task.caller();
+        boolean onTrial = caller.client() != LONG_WALKERS && caller.nanosLeft() > 2 * LONG_WALK_NANOS;
         try {
-            if (task.caller().nanosLeft() <= 0) throw Unavailable.overloaded();
-            task.result().complete(TimeLimit.until(task.caller().deadlineNanos(), task.work()));
+            if (caller.nanosLeft() <= 0) throw Unavailable.overloaded();
+            long endNanos = onTrial ? System.nanoTime() + LONG_WALK_NANOS : caller.deadlineNanos();
+            task.result().complete(TimeLimit.until(endNanos, task.work()));
+        } catch (OutOfTimeException tooLong) {
+            if (!onTrial) task.result().completeExceptionally(failures.explain(tooLong));
+            else if (!enqueue(new Task<>(new Caller(LONG_WALKERS, caller.deadlineNanos()), task.work(), task.result())))
+                task.result().completeExceptionally(Unavailable.overloaded());
         } catch (RuntimeException failure) {
             task.result().completeExceptionally(failures.explain(failure));
         }
