@@ -187,19 +187,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts one more node on an empty disk. It waits until it is made a member. */
     public LocalNode addNode() {
-        return add("n");
-    }
-
-    /** Starts one more read replica on an empty disk. */
-    public LocalNode addReplica() {
-        return add("r");
-    }
-
-    private LocalNode add(String prefix) {
         LocalNode node;
         synchronized (this) {
             node = newNode(
-                    prefix,
+                    "n",
                     nodes.stream()
                             .mapToInt(other -> other.spec().number())
                             .max()
