@@ -112,7 +112,7 @@ final class ClusterRoute extends Route {
         see(reach);
         long nowNanos = System.nanoTime();
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
-        else if (call.attempts == 1) throttle.sample(call, nowNanos);
+        else throttle.sample(call, nowNanos);
         retries(call.kind).succeeded();
         throttle.release(nowNanos);
     }

@@ -11,15 +11,14 @@ import java.util.function.Consumer;
 /**
  * Keeps the excess of an overload in the client, where waiting and refusing cost the cluster nothing.
  *
- * <p>There is no limit until even the quickest answer of an interval is slow, which means a standing queue, wherever it
- * stands. An outage gives no answers and a burst gives some quick ones, so neither sets a limit.
+ * <p>There is no limit until answers are slow on average, wherever the queue is: in a socket, in a node, or among this
+ * client's own retries. An outage gives no answers, so it sets no limit.
  */
 final class Throttle {
     static final int LEAST_LIMIT = 32;
     static final int LEAST_BACKLOG_TO_REFUSE = 1_000;
 
     private static final int NO_LIMIT = Integer.MAX_VALUE;
-    private static final long NO_ANSWER = Long.MAX_VALUE;
     private static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long FURTHEST_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long DRIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -37,7 +36,8 @@ final class Throttle {
 
     // By kind of call. The quickest ever is put down to distance and disks, not to a queue.
     private final long[] quickestEver = new long[Call.Kind.values().length];
-    private final long[] quickestLately = new long[Call.Kind.values().length];
+    private final long[] nanosLately = new long[Call.Kind.values().length];
+    private final int[] answersLately = new int[Call.Kind.values().length];
 
     private int limit = NO_LIMIT;
     private int inFlight;
@@ -49,7 +49,6 @@ final class Throttle {
         this.send = send;
         this.refuse = refuse;
         Arrays.fill(quickestEver, FURTHEST_NANOS);
-        Arrays.fill(quickestLately, NO_ANSWER);
     }
 
     /** Sends the call, now or in its turn, or refuses it later. */
@@ -63,10 +62,13 @@ final class Throttle {
         waiting.add(call);
     }
 
-    /** The call's answer says how long the cluster's queues are: it took one attempt and was not held for a turn. */
+    /** The call's answer says how long the cluster's queues are: it was not held for a turn. */
     void sample(Call<?> call, long nowNanos) {
         int kind = call.kind.ordinal();
-        quickestLately[kind] = Math.min(quickestLately[kind], nowNanos - call.sinceNanos);
+        long nanos = nowNanos - call.sinceNanos;
+        quickestEver[kind] = Math.min(quickestEver[kind], nanos);
+        nanosLately[kind] += nanos;
+        answersLately[kind]++;
     }
 
     /** The call is over, with or without an answer. */
@@ -104,13 +106,13 @@ final class Throttle {
     /** Negative if nothing was answered. */
     private long takeQueueNanos() {
         long longest = -1;
-        for (int kind = 0; kind < quickestLately.length; kind++) {
-            if (quickestLately[kind] == NO_ANSWER) continue;
+        for (int kind = 0; kind < answersLately.length; kind++) {
+            if (answersLately[kind] == 0) continue;
+            longest = Math.max(longest, nanosLately[kind] / answersLately[kind] - quickestEver[kind]);
+            nanosLately[kind] = 0;
+            answersLately[kind] = 0;
             // If it is slow even with this few in flight, the node may be further away than the last one was.
             if (limit == LEAST_LIMIT && quickestEver[kind] < FURTHEST_NANOS) quickestEver[kind] += DRIFT_NANOS;
-            quickestEver[kind] = Math.min(quickestEver[kind], quickestLately[kind]);
-            longest = Math.max(longest, quickestLately[kind] - quickestEver[kind]);
-            quickestLately[kind] = NO_ANSWER;
         }
         return longest;
     }
