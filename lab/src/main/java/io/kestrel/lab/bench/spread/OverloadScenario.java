@@ -21,7 +21,7 @@ import java.util.Map;
 /** {@code bench overload}: three times the peak rate, first on a healthy cluster and then while its leader dies. */
 public final class OverloadScenario implements Scenario {
     private static final Duration LENGTH = Duration.ofSeconds(10);
-    private static final Duration WARM_UP = Duration.ofSeconds(20);
+    private static final Duration WARM_UP = Duration.ofSeconds(35);
     private static final Duration SLICE = Duration.ofMillis(250);
     private static final Duration PATIENCE = Duration.ofSeconds(45);
     private static final int SLICES_OF_CALM = 4;
@@ -93,6 +93,7 @@ public final class OverloadScenario implements Scenario {
             Figures.addLoad(report, healthy);
             report.figure("peakPerSecond", peak)
                     .figure("offeredPerSecond", RUSH * firstPeak)
+                    .figure("offeredTimesPeak", RUSH * firstPeak / peak)
                     .figure("calmP99Ms", normalMs)
                     .figure("longestGapAfterKillMs", afterKill.longestGapMs());
             judge("", healthy.committedPerSecond() / peak, secondsUntilNormal(eased, normalMs));
