@@ -37,6 +37,7 @@ final class Leadership {
     private final Raft raft;
     private final Campaign<?> campaign;
     private final ReadRounds reads;
+    private final Promptness promptness;
     private final long timeoutNanos;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     private final Set<Long> bootsWithBarrier = ConcurrentHashMap.newKeySet();
@@ -52,6 +53,7 @@ final class Leadership {
         this.campaign = campaign;
         timeoutNanos = context.options().electionTimeout().toNanos();
         lastQuorumNanos = context.clock().nanos();
+        promptness = new Promptness(context);
         reads = new ReadRounds(() -> proveLeadership(raft::voters));
     }
 
@@ -79,6 +81,7 @@ final class Leadership {
         // Perhaps only the roster is out of date, and then the next election mends it.
         else if (now - lastQuorumNanos > timeoutNanos) resign("too few confirmed voters answer");
         if (context.self().health() != Health.FIT) leaveToAFitterVoter();
+        else if (promptness.shouldGiveWay(raft.voters())) leaveToANearerVoter();
     }
 
     /** Tells followers of a commit at once, unless a later entry is on its way and will. */
@@ -158,6 +161,19 @@ final class Leadership {
                 });
     }
 
+    private void leaveToANearerVoter() {
+        String successor = bestSuccessor();
+        if (successor == null || !handingOver.compareAndSet(false, true)) return;
+        context.self().setGaveWay(true);
+        LOG.warn("{} hands leadership to {}: the other voters answer it slowly. Check its network.", context.id(), successor);
+        CompletableFuture.supplyAsync(() -> handOverTo(successor), context.pool())
+                .completeOnTimeout(false, 4 * timeoutNanos, TimeUnit.NANOSECONDS)
+                .whenComplete((handedOver, _) -> {
+                    if (!Boolean.TRUE.equals(handedOver)) resign("its links are slow");
+                    handingOver.set(false);
+                });
+    }
+
     /** The pulses stop here and now, so the others elect a leader even if Raft's lock never comes free. */
     private void resign(String reason) {
         if (!isCurrent()) return;
@@ -232,11 +248,13 @@ final class Leadership {
         String address = context.addresses().of(peer);
         if (address == null) return CompletableFuture.failedFuture(Raft.unavailable("no address is known for " + peer));
         byte[] request = new Pulse(context.id(), peer, term(), commitIndex).toBytes();
+        long sentNanos = context.clock().nanos();
         return context.network()
                 .call(address, Lane.CONTROL, Services.PULSE, request, Duration.ofNanos(2 * timeoutNanos))
                 .thenApply(bytes -> {
                     Echo echo = Echo.parse(bytes);
                     heard.put(peer, new Heard(echo, context.clock().nanos()));
+                    promptness.onEcho(peer, sentNanos);
                     return echo;
                 });
     }

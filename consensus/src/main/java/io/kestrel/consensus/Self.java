@@ -14,6 +14,7 @@ final class Self {
     private final long stallLimitNanos;
     private volatile Credentials credentials;
     private volatile LongSupplier hinderedByDamageNanos = () -> 0;
+    private volatile boolean gaveWay;
     private volatile boolean stopped;
 
     Self(SegmentLog log, Duration diskStallLimit, Standing standing) {
@@ -56,6 +57,15 @@ final class Self {
 
     private boolean isHinderedByDamage() {
         return hinderedByDamageNanos.getAsLong() > stallLimitNanos;
+    }
+
+    /** See {@link Promptness#shouldGiveWay}. */
+    boolean gaveWay() {
+        return gaveWay;
+    }
+
+    void setGaveWay(boolean gaveWay) {
+        this.gaveWay = gaveWay;
     }
 
     void stop() {

@@ -19,6 +19,17 @@ class FailoverTest {
     Path directory;
 
     @Test
+    void aLeaderWhoseLinksAreSlowGivesWay() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode slow = cluster.leader();
+
+            cluster.wires.slowAnswersTo(slow.address, Duration.ofMillis(130));
+
+            cluster.commitAmong(cluster.others(slow), "after");
+        }
+    }
+
+    @Test
     void aKilledLeaderIsReplacedWithoutWaitingForATimer() {
         try (var cluster = new TestCluster(directory, 3)) {
             cluster.tuning = options -> options.withElectionTimeout(NEVER);

@@ -9,7 +9,9 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -17,12 +19,19 @@ import java.util.concurrent.locks.LockSupport;
 /** Real sockets on which a direction between two addresses can be made to swallow everything, as a cut cable would. */
 public final class Wires {
     private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+    private final Map<String, Duration> delays = new ConcurrentHashMap<>();
 
     public void cutOneWay(String from, String to) {
         cuts.add(List.of(from, to));
     }
 
+    /** Holds up all that arrives in answer to this address's calls. */
+    public void slowAnswersTo(String address, Duration delay) {
+        delays.put(address, delay);
+    }
+
     public void mend() {
+        delays.clear();
         cuts.clear();
     }
 
@@ -63,6 +72,7 @@ public final class Wires {
                 public int read(byte[] bytes, int offset, int length) throws IOException {
                     int read = in.read(bytes, offset, length);
                     waitWhileCut(remote, local);
+                    LockSupport.parkNanos(delays.getOrDefault(local, Duration.ZERO).toNanos());
                     return read;
                 }
             };
