@@ -165,7 +165,10 @@ final class Leadership {
         String successor = bestSuccessor();
         if (successor == null || !handingOver.compareAndSet(false, true)) return;
         context.self().setGaveWay(true);
-        LOG.warn("{} hands leadership to {}: the other voters answer it slowly. Check its network.", context.id(), successor);
+        LOG.warn(
+                "{} hands leadership to {}: the other voters answer it slowly. Check its network.",
+                context.id(),
+                successor);
         CompletableFuture.supplyAsync(() -> handOverTo(successor), context.pool())
                 .completeOnTimeout(false, 4 * timeoutNanos, TimeUnit.NANOSECONDS)
                 .whenComplete((handedOver, _) -> {

@@ -40,7 +40,8 @@ final class Promptness {
             lastQuorumNanos = now;
             context.self().setGaveWay(false);
         }
-        return now - lastQuorumNanos > TIMEOUTS_OF_PATIENCE * timeoutNanos && !context.self().gaveWay();
+        return now - lastQuorumNanos > TIMEOUTS_OF_PATIENCE * timeoutNanos
+                && !context.self().gaveWay();
     }
 
     private boolean isPrompt(String voter, long nowNanos) {

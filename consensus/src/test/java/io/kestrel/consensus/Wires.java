@@ -72,7 +72,8 @@ public final class Wires {
                 public int read(byte[] bytes, int offset, int length) throws IOException {
                     int read = in.read(bytes, offset, length);
                     waitWhileCut(remote, local);
-                    LockSupport.parkNanos(delays.getOrDefault(local, Duration.ZERO).toNanos());
+                    LockSupport.parkNanos(
+                            delays.getOrDefault(local, Duration.ZERO).toNanos());
                     return read;
                 }
             };
