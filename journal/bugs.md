@@ -27,5 +27,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - After a freeze of 3 s, a node kept no deadline for 12 s more. The sweeper rests four times as long as its last sweep took, and the freeze fell inside one. The rest is now 200 ms at most. `DeadlinesTest`
 - Small nodes grew to 880 MiB in `bench fleet`. Direct reads of old segments went into a heap buffer, for which Java 25 borrows a native one and drops it unfreed if it is unaligned. `ReadAhead` now brings its own. No unit test: the bench holds every process against 200 MiB.
 - A leader with a 72 MiB heap ran out of it in `bench fleet`, in the stage in which a follower is killed and returns. Messages to a follower now shrink with the heap. `BenchCommandTest.aFleetHealsToOneHashAfterItsFaults` runs that stage, but at a rate too low to show it; the full bench does.
-- A leader with a 68 MiB heap ran out of it as the audit of `bench fleet` began to read pages of 3 MiB. On such a heap an answer in one piece now holds 256 KiB. The cause is inferred from the moment; no heap dump was taken.
+- A leader with a 68 MiB heap ran out of it as the audit of `bench fleet` began to read pages of 3 MiB. On such a heap an answer in one piece now holds 256 KiB. That was not the whole cause: it ran out again, and **this is still open** (see `read-replicas.md`).
 - A leader behind links with a round trip of half a second kept its majority, and so its office, while nearly every append missed its deadline. A leader that no majority has answered within a fifth of the election timeout, for six timeouts, now hands over once. `FailoverTest.aLeaderWhoseLinksAreSlowGivesWay`

@@ -50,8 +50,36 @@ date. That figure chooses parents. No answer to a client depends on it.
 
 A client never reads older than what it has seen, so right after its own append a replica would keep it waiting for the
 lag. The reads of a decision therefore go to a follower when they are `fresh` or need something from the last 100 ms, and
-to a replica otherwise. A very busy server thus decides on followers, and its subscriptions and other reads still use
+to a replica otherwise, joined by a follower after 5 ms. A very busy server thus decides on followers, and its subscriptions and other reads still use
 replicas.
+
+## Measured
+
+`bench fleet --nodes 1000` on 32 virtual machines of 8 cores, whose traffic runs through tunnels on those cores. Every
+process was small. **One run in four came to its end**, the first, with 72 MiB heaps, and passed every audit:
+
+| Replicas | Buyers' p50 | p99 | Replica lag p99 | Leader sends | Replicas at each depth |
+|---|---|---|---|---|---|
+| 0 | 4.8 ms | 46.6 ms | | 5.91 MB/s | |
+| 10 | 5.1 | 17.8 | 51 ms | 5.89 | 10 |
+| 148 | 5.0 | 26.5 | 58 | 5.99 | 16, 128, 4 |
+| 595 | 4.9 | 42.6 | 85 | 6.03 | 16, 128, 451 |
+
+Then 58 nodes were killed and 57 cut off, 58 of them inner nodes. All had healed 8.3 s after the faults ended, to one hash,
+and no subscriber saw a gap or a duplicate. A replica used 0.12 cores and at most 187 MiB, a server 140 MiB, a voter 202.
+
+The slowdown of 0.92 says little. The p99 rose from stage to stage, and was worst in the last, which had no replicas. In
+a later run the leader stopped for a full collection of 50 ms every 3 s, which is enough to set the p99. The p50 is the
+better evidence that replicas cost the buyers nothing.
+
+The other three runs had 68 MiB heaps, and each ended when **the leader ran out of heap**, in the last stage or the one
+before. With 595 replicas, before that, they gave a lag p99 of 268 ms (with the leak below), 99 and 103 ms, and the last two
+stayed within 197 MiB. In the one with a log of collections, the leader's live heap grew from 34 to 55 MiB over four stages.
+What grows is not known. Until it is, a leader of 400 clients needs more than a small heap.
+
+At the full rate (`--large --rate 120000`, 40 servers, a machine for each voter and replica) five voters on these machines
+were overloaded with or without 10 replicas: 106,000 appends a second with them, 100,000 without, and waits of seconds.
+A replica used 0.9 cores and lagged by 92 ms at p50 and 1.2 s at p99. The audits passed.
 
 ## What went wrong
 
@@ -59,3 +87,7 @@ replicas.
   on the voters. They now move when a replica is known.
 - A leader with a 72 MiB heap ran out of it in the stage in which a follower restarts. Sixteen messages of 1 MiB were allowed in
   flight to it, each held twice. Their size now follows the heap.
+- Nodes grew to 880 MiB once old segments were read with direct I/O. Java borrowed a native buffer for each read, and
+  did not free those that were unaligned.
+- Wrong guess: that the leader ran out of heap only because the audit reads pages of 3 MiB. With pages of 256 KiB it ran
+  out again.
