@@ -51,6 +51,10 @@ read goes stale in a queue. Conflicts do not count as slow, since the leader hol
 The wrong guess was that the quickest answer shows a standing queue, as it does in a router. Here there are several queues,
 and new calls can be quick on one node while old ones wait among the retries.
 
+Refusing early is a choice (`shedExcess`), and every row above had it on. It began as the default, but an on-sale at capacity
+then turned buyers away after 0.75 s of their 30 s. Without it the backlog is served in order, so latency stays high until
+that is done; that case has not been measured.
+
 Shedding by queue delay in the node was not built. The node cannot see the time spent in sockets, and a refusal costs it
 most of what a read does. The price: clients other than ours are held only by the node's bounds on bytes and queued calls,
 and overload from them has not been measured.

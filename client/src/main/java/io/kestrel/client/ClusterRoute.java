@@ -32,7 +32,7 @@ final class ClusterRoute extends Route {
     private final Members members;
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
-    private final Throttle throttle = new Throttle(this::dispatch, this::shed);
+    private final Throttle throttle;
     private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
@@ -46,8 +46,15 @@ final class ClusterRoute extends Route {
 
     final Decider decider;
 
-    ClusterRoute(Loop loop, List<String> seeds, ChannelCredentials credentials, @Nullable UUID history, int mostCalls) {
+    ClusterRoute(
+            Loop loop,
+            List<String> seeds,
+            ChannelCredentials credentials,
+            @Nullable UUID history,
+            int mostCalls,
+            boolean shedsExcess) {
         super(loop, credentials, mostCalls);
+        this.throttle = new Throttle(this::dispatch, shedsExcess ? this::shed : null);
         this.members = new Members(this, seeds);
         this.history = history;
         this.decider = new Decider(new WholeReads(this, true), loop::later, mostCalls);

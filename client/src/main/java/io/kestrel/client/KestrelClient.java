@@ -141,6 +141,7 @@ public final class KestrelClient implements AutoCloseable {
         private ChannelCredentials credentials = InsecureChannelCredentials.create();
         private @Nullable Supplier<String> token;
         private int mostCalls = 100_000;
+        private boolean shedsExcess;
         private @Nullable ClientRuntime runtime;
         private @Nullable UUID history;
 
@@ -193,10 +194,16 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
+        /** Under a lasting overload, refuses calls early and unsent. By default they wait until their deadline. */
+        public Builder shedExcess(boolean sheds) {
+            shedsExcess = sheds;
+            return this;
+        }
+
         public KestrelClient build() {
             ClientRuntime threads = runtime != null ? runtime : ClientRuntime.start(1);
             ChannelCredentials all = token == null ? credentials : Credentials.withToken(credentials, token);
-            ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, all, history, mostCalls);
+            ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, all, history, mostCalls, shedsExcess);
             route.start();
             return new KestrelClient(route, runtime == null ? threads : null, timeout);
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the excess of an overload in the client, where waiting and refusing cost the cluster nothing.
@@ -31,7 +32,7 @@ final class Throttle {
     private static final int LATER_WAITS_PER_TIMEOUT = 200;
 
     private final Consumer<Call<?>> send;
-    private final Consumer<Call<?>> refuse;
+    private final @Nullable Consumer<Call<?>> refuse;
     private final Queue<Call<?>> waiting = new ArrayDeque<>();
 
     // By kind of call. The quickest ever is put down to distance and disks, not to a queue.
@@ -45,7 +46,8 @@ final class Throttle {
     private boolean heldBackLately;
     private boolean refusing;
 
-    Throttle(Consumer<Call<?>> send, Consumer<Call<?>> refuse) {
+    /** @param refuse null if calls are to wait for as long as their deadlines allow */
+    Throttle(Consumer<Call<?>> send, @Nullable Consumer<Call<?>> refuse) {
         this.send = send;
         this.refuse = refuse;
         Arrays.fill(quickestEver, FURTHEST_NANOS);
@@ -85,7 +87,7 @@ final class Throttle {
     void adjust(long nowNanos) {
         long queueNanos = takeQueueNanos();
         boolean heldBack = heldBackLately || !waiting.isEmpty();
-        List<Call<?>> stale = heldBackLately ? takeStale(nowNanos) : List.of();
+        List<Call<?>> stale = heldBackLately && refuse != null ? takeStale(nowNanos) : List.of();
         heldBackLately = false;
         calmIntervals = heldBack || queueNanos > TOLERATED_NANOS ? 0 : calmIntervals + 1;
         if (queueNanos > TOLERATED_NANOS) {
@@ -100,7 +102,7 @@ final class Throttle {
             limit = (int) Math.min(NO_LIMIT, (long) limit + (queueNanos < TOLERATED_NANOS / 10 ? limit : GROWTH));
         }
         release(nowNanos);
-        stale.forEach(refuse);
+        if (refuse != null) stale.forEach(refuse);
     }
 
     /** Negative if nothing was answered. */

@@ -15,7 +15,7 @@ class ThrottleTest {
 
     private final Deque<Call<?>> sent = new ArrayDeque<>();
     private final Deque<Call<?>> refused = new ArrayDeque<>();
-    private final Throttle throttle = new Throttle(sent::add, refused::add);
+    private Throttle throttle = new Throttle(sent::add, refused::add);
     private long nowNanos;
 
     @BeforeEach
@@ -90,6 +90,19 @@ class ThrottleTest {
         pass(100);
         assertThat(answerAllAfter(1)).isEqualTo(1);
         assertThat(sent).hasSize(9);
+    }
+
+    @Test
+    void withoutSheddingEveryCallGetsItsTurn() {
+        throttle = new Throttle(sent::add, null);
+        congest();
+        for (int interval = 0; interval < 5; interval++) {
+            offer(1_000);
+            pass(500);
+        }
+        int answered = 0;
+        for (int interval = 0; interval < 25; interval++) answered += answerAllAfter(1);
+        assertThat(answered).isEqualTo(5_000);
     }
 
     private void congest() {

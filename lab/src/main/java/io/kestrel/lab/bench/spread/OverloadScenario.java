@@ -48,7 +48,7 @@ public final class OverloadScenario implements Scenario {
             throw new ClusterException("Overload needs a cluster of its own, with 3 nodes or more.");
         int servers = (int) Math.max(1, Math.round(SERVERS * run.options().scale()));
         try (TestBed bed = TestBed.start(run, name(), this::pin, NodeSpec::grpc);
-                var shop = new KestrelShop(bed, servers);
+                var shop = new KestrelShop(bed.withClientsThatShedExcess(), servers);
                 var rush = new Rush(shop, run.options().seed())) {
             new Course(run, bed, shop.meter(), rush, servers * BUYERS_PER_SERVER_AT_PEAK).run();
             run.report().audited(shop.audit());
