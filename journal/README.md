@@ -17,6 +17,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 - [log-format](log-format.md): one set of files as both Raft log and event store
 - [index-layout](index-layout.md): a tag's history is one point look-up
 - [index-compaction](index-compaction.md): why the index compacts in tiers
+- [long-log](long-log.md): 100 million events with cold caches, reading it all, and compression
 - [healing](healing.md): repair in place, entry by entry
 - [backup](backup.md): a backup is the committed batches, byte for byte
 
@@ -25,6 +26,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 - [consensus-library](consensus-library.md): four libraries tried, and why SOFAJRaft
 - [rejoin-rules](rejoin-rules.md): coming back safely with an old or empty disk
 - [failover](failover.md): changing leader quickly, and only when needed
+- [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits
 - [read-replicas](read-replicas.md): a tree that arranges itself
 
 ## Clients and operators

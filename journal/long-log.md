@@ -4,14 +4,19 @@
 one copy. The node had 2 GiB, page cache included, for 12.3 GiB of files. The disks were virtual and fast, so a cold read may
 have come from their host's memory.
 
-| Before the change below; one run | 1 million events | 100 million |
-|---|---|---|
-| Median and p99 of bystanders, ms | 1.1 and 8.4 | 1.7 and 13.2 |
-| p99 of sales in the hot show, ms | 11 | 27 |
-| Ready after a kill, s | 1.1 | 1.1 |
-| Index, bytes an event | 22.8 | 20.8 |
+| 1 million → 100 million events | Median ms | p99 ms | Slowdown | Ready after a kill |
+|---|---|---|---|---|
+| Before the change below, for 30 s | 1.1 → 1.7 | 8.4 → 13 | 1.57 | 1.1 → 1.1 s |
+| A later build, for 20 s, on three machines | 1.4 → 2.0 | 8.0 → 23 | 2.8 | 0.9 → 0.9 s |
+| | 1.2 → 2.2 | 6.7 → 81 | 12 | 0.8 → 1.4 s |
+| | 1.4 → 2.3 | 8.0 → 89 | 11 | 1.0 → 1.1 s |
 
-That is a slowdown of 1.57, where 1.5 is wanted.
+**The slowdown of 1.5 is missed in every run,** and why the later ones are worse is not known: that build has the change
+below and many others. On the long log the node used 4 cores. In the later runs it was also overloaded after its restart, with a
+backlog and cold caches, and 26,000 to 81,000 calls were refused; all audits passed. The index took 21 bytes an event.
+
+Three voters on one machine, at scale 0.08 with 1.5 GiB each, were no slower on 30 million events than on 1 million (p99 of 5
+against 14 ms, which shows the noise). A killed leader was ready again in 1.7 and 3.1 s.
 
 ## Reading in order goes round the page cache
 
@@ -34,6 +39,9 @@ Reading every batch of a cold log of 14.5 GB on one thread, checksums included, 
 These machines are slow to touch fresh memory, which widens the gap in speed. `dd` read a file just written at 4,100 MB/s. One client gets
 about 1.1 million small events a second, or 120 MB/s, far from either; several can each read a range.
 
+The first version leaked native memory; see [bugs](bugs.md). A test that watched the address space could not tell that
+from the allocator's own growth, and was dropped. `bench history --cgroup` does catch it.
+
 Where a file system has no direct I/O, the same code reads through the cache. The fault runs' file systems do so too, so
 `ReadingInOrderTest` covers the direct way on a real disk.
 
@@ -44,6 +52,8 @@ snapshot. Only the listing of segments grows with the log: 94,000 of them, as ma
 a file system in memory. `ThirtyBillionTest` runs real nodes across position 7 × 2³², and found nothing.
 
 A new leader has no cache of its own to fill: every voter keeps the same index and answers its share of the decision reads.
+Still, in that run of three voters the p99 was 41 ms in the 10 s after the election, the old leader's restart included. An
+earlier one at scale 0.15, with the cores full, had 2.3 s.
 
 ## Compression would pay, and is not built
 
