@@ -1,0 +1,41 @@
+# Turns: when a line forms, and how fast it moves
+
+[The hot show](hot-show.md) compares turns with groups. This entry is about the line itself. Its options were weighed by
+argument and in `TurnsTest`'s simulated time; only the chosen one was run on a cluster.
+
+## The problem
+
+A client retries when it hears that it lost, so the moment of that answer is the store's only handle on a client that it
+did not write. Holding every Conflict back would do harm, though: most losers want a seat that is gone, and never come back.
+
+## When a line forms
+
+| Option | What is wrong with it |
+|---|---|
+| At the second loser on a tag | Fifty buyers lose one seat. They all wait for a retry that none of them makes. |
+| When a tag keeps being won while others lose | A limit that refunds keep refilling looks like this. Losers arrive faster than wins release them, so the line grows until deadlines empty it. |
+| **When a loser comes back and loses again, to a newer event** | Chosen. It is the definition of a retry storm. It costs each early loser one more attempt. |
+
+A retry may come with a new key on a new connection, so a loser is recognised by its first event's type and tags. That only
+orders a queue, so a collision does no harm.
+
+## How fast it moves
+
+A round ends when the tag is won, or when nobody has won for two round trips. A round releases one loser. It doubles after a
+round without a win, or after eight wins in which nobody lost twice, and falls back to one when somebody does. So one who
+walks away costs one round, and 40,000 waiters on a sold-out code are gone in about sixteen.
+
+Doubling after every clean round would waste every other attempt, since the second of two released losers always loses.
+
+## Where it lives
+
+On the leader. A line on each node would release one loser a node, and the leader's own would always win the race, so the
+others would starve. A follower still turns a doomed append away itself, unless that loser has been there before or the
+leader's last fresh head said that the tag has a line.
+
+Clauses with `tolerate` never queue, because many can win a round.
+
+## A wrong guess
+
+We took it that a Conflict over committed events needs no proof of leadership, since counts only grow. But it also says "your
+key is unused", and a deposed leader cannot know that. Losers now share a confirmation round; see [bugs](bugs.md).
