@@ -27,7 +27,7 @@ public record GatewayOptions(
     /** Sized to this machine and heap. */
     public static GatewayOptions of(InetSocketAddress grpc, InetSocketAddress http) {
         Runtime runtime = Runtime.getRuntime();
-        int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 8);
+        int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 6);
         return new GatewayOptions(
                 grpc, http, eventLoops, Math.min(runtime.maxMemory() / 8, 512L << 20), null, Tokens.notAskedFor());
     }

@@ -78,6 +78,6 @@ public record IndexOptions(
 
     /** How much is flushed at once. The cap bounds what a restart replays, however much memory there is. */
     long partBytes() {
-        return Math.min(memoryBytes / 8, 48 * MIB);
+        return Math.min(memoryBytes / 8, 128 * MIB);
     }
 }

@@ -93,6 +93,8 @@ final class RocksSettings implements AutoCloseable {
                 .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                // Every look-up asks each of the newest files, which are few and small.
+                .setPinL0FilterAndIndexBlocksInCache(true)
                 .setPinTopLevelIndexAndFilter(true);
     }
 

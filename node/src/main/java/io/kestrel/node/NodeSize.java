@@ -31,8 +31,8 @@ public record NodeSize(
 
     public static NodeSize of(long heapBytes, int cores) {
         IndexOptions index = IndexOptions.DEFAULT
-                .withMemoryBytes(Math.min(heapBytes / 8, 1024L * MIB))
-                .withCacheBytes(heapBytes < 256 * MIB ? heapBytes / 12 : heapBytes / 4)
+                .withMemoryBytes(heapBytes < 2048L * MIB ? heapBytes / 8 : Math.min(heapBytes / 4, 1280L * MIB))
+                .withCacheBytes(heapBytes < 256 * MIB ? heapBytes / 12 : heapBytes / 5)
                 .withThreads(Math.clamp(cores / 4, 1, 3));
         // A small node shares its machine with many others, and must cost next to nothing when idle.
         LogOptions log = heapBytes < 128 * MIB
@@ -43,7 +43,7 @@ public record NodeSize(
                 Math.min(heapBytes / 16, 48L * MIB),
                 2 * MIB,
                 8,
-                Duration.ofNanos(700_000),
+                Duration.ofMillis(1),
                 Math.clamp(heapBytes >> 13, 4096, 200_000));
         return new NodeSize(
                 // The offsets of the newest few segments are on the heap.
@@ -51,9 +51,9 @@ public record NodeSize(
                 index,
                 commit,
                 Math.min(heapBytes / 32, 128L * MIB),
-                Math.clamp(cores / 2, 2, 16),
+                Math.clamp(cores / 2, 2, 8),
                 Math.clamp(heapBytes >> 14, 4096, 32_768),
-                Duration.ofMillis(4));
+                Duration.ofMillis(10));
     }
 
     /** So small that a few hundred appends cross every boundary: of segments, of the window, and of the index's memory. */

@@ -54,7 +54,7 @@ public final class TestBed implements AutoCloseable {
         this.addresses = addresses;
         this.credentials = credentials;
         this.timeline = timeline;
-        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 8);
+        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 3);
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
         processes = new ProcessUse(this::pids);

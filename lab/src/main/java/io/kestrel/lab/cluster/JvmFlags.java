@@ -32,7 +32,7 @@ public final class JvmFlags {
     public static List<String> forSpeed(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
         // Half of the memory is left to the page cache and the index, and clients count as one more node.
-        long heapMib = Math.clamp(memoryMib() / 2 / (nodes + 1), 256, 4096);
+        long heapMib = Math.clamp(memoryMib() / 2 / (nodes + 1), 256, 5120);
         int collectorThreads = Math.clamp(cores / nodes, 1, 8);
         List<String> flags = new ArrayList<>(required());
         flags.add("-Xms" + heapMib + "m");
