@@ -29,3 +29,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A leader with a 72 MiB heap ran out of it in `bench fleet`, in the stage in which a follower is killed and returns. Messages to a follower now shrink with the heap. `BenchCommandTest.aFleetHealsToOneHashAfterItsFaults` runs that stage, but at a rate too low to show it; the full bench does.
 - A leader with a 68 MiB heap ran out of it as the audit of `bench fleet` began to read pages of 3 MiB. On such a heap an answer in one piece now holds 256 KiB. That was not the whole cause: it ran out again, and **this is still open** (see `read-replicas.md`).
 - A leader behind links with a round trip of half a second kept its majority, and so its office, while nearly every append missed its deadline. A leader that no majority has answered within a fifth of the election timeout, for six timeouts, now hands over once. `FailoverTest.aLeaderWhoseLinksAreSlowGivesWay`
+- A read replica would start on a folder that a restore had written to, and could then never mend its log. `ReplicaFileTest`.

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaFile {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaFile.class);
     private static final String NAME = "replica";
-    private static final List<String> VOTER_FILES = List.of("identity", "vote", "checkpoint-a", "checkpoint-b");
+    private static final List<String> VOTER_FILES =
+            List.of("identity", "vote", "checkpoint-a", "checkpoint-b", "restored");
     private static final int FORMAT_VERSION = 1;
     private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
 
