@@ -3,7 +3,7 @@
 ## The problem
 
 [The first version](first-version.md) collapsed under the on-sale. The target is 120,000 appends a second with a p99 of 4 to
-10 times bare replication, which is 2.2 ms on this machine. The rate now holds and **the tail is far off**;
+10 times bare replication, which is about 2 ms on this machine. The rate now just holds and **the tail is far off**;
 [performance](../docs/performance.md) has the figures.
 
 Unless it says otherwise, each figure below is a single run, often on a machine that had other work. They chose the next step.
