@@ -38,6 +38,11 @@ public final class Raft {
     private static final Duration RETRY_AFTER = Duration.ofMillis(50);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
 
+    static {
+        // JRaft would keep hundreds of send buffers for each thread, each as large as the largest message it ever held.
+        System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
+    }
+
     private record KnownVoters(ConfigurationEntry source, Voters voters) {}
 
     private final String id;
