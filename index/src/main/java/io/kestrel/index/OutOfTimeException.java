@@ -4,7 +4,7 @@ package io.kestrel.index;
 public final class OutOfTimeException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    OutOfTimeException() {
+    public OutOfTimeException() {
         super("the question ran out of time", null, false, false);
     }
 }

@@ -101,7 +101,13 @@ final class Assembly implements AutoCloseable {
                 own(new Appends(size.commit(), config.clock(), consensus, network, state, freshHeads, workers));
         Reads reads = new Reads(readiness, applied, indexed, freshHeads, workers.reads(), workers.failures());
         Subscriptions subscriptions = own(new Subscriptions(
-                readiness, applied, indexed, workers.failures(), size.subscriptionPace(), config.onFatal()));
+                readiness,
+                applied,
+                indexed,
+                workers.reads(),
+                workers.failures(),
+                size.subscriptionPace(),
+                config.onFatal()));
         Tree tree = own(new Tree(config, network, state, consensus, freshHeads, healing::isAgreed));
         Traffic traffic = new Traffic();
         store = new NodeStore(

@@ -10,4 +10,9 @@ public interface Snapshot {
 
     /** The first page of a selection: bounded in size, and {@code truncated} if more events match. */
     Matches select(Selection selection);
+
+    /** The same for a stream. However long the search takes, it stays inside the gate only briefly. */
+    default Matches select(Selection selection, Subscription.PageGate gate) {
+        return gate.read(() -> select(selection));
+    }
 }

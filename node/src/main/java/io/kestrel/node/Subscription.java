@@ -9,6 +9,9 @@ public interface Subscription extends AutoCloseable {
     /** Stands around each read of a page, but not around the waits, so that a caller can make room for the page first. */
     interface PageGate {
         Matches read(Supplier<Matches> page);
+
+        /** Throws if the reader has gone, so that a long search for its next page is ended. */
+        default void requireOpen() {}
     }
 
     /**

@@ -27,6 +27,7 @@ import io.kestrel.node.ScriptedConsensus.Proposal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -243,11 +244,19 @@ class CommitPathTest {
     }
 
     @Test
+    void noMissedEventIsReadIfThereAreTooManyToCatchUpFrom() {
+        node.committingAtOnce().commit(Append.of(Collections.nCopies(300, Event.of("Viewed", "show:1"))));
+        Append late = Append.of(Event.of("Sold")).onlyIf(Clause.noneEver(Query.tagged("show:1")));
+
+        Conflict conflict = (Conflict) node.send(late.askingForMissed()).join();
+
+        assertThat(conflict.missed()).isEqualTo(new AppendResult.Missed(List.of(), Position.of(300), true));
+    }
+
+    @Test
     void missedEventsThatAreCutShortHaveNoHoles() {
-        node.committingAtOnce()
-                .commit(Append.of(Stream.generate(() -> Event.of("Viewed", "show:1"))
-                        .limit(300)
-                        .toList()));
+        Event large = Event.of("Viewed", "show:1").withData("x".repeat(600_000));
+        node.committingAtOnce().commit(Append.of(large, large, large));
         node.commit(buy("seat:A1", "fan:ada"));
         Append late = Append.of(Event.of("Sold"))
                 .onlyIf(Clause.noneEver(Query.tagged("show:1")), Clause.noneEver(Query.tagged("seat:A1")));
@@ -257,6 +266,7 @@ class CommitPathTest {
         AppendResult.Missed missed = Objects.requireNonNull(conflict.missed());
         assertThat(missed.truncated()).isTrue();
         assertThat(missed.events())
+                .isNotEmpty()
                 .allMatch(stored -> stored.position().value() <= missed.events().size());
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.index.IndexView;
+import io.kestrel.index.OutOfTimeException;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -12,10 +13,12 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
+import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
@@ -23,6 +26,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +105,63 @@ class ExpensiveQueryTest {
         } finally {
             enough.set(true);
         }
+    }
+
+    @Test
+    void aStreamSearchesOutsideItsGateAndStillFindsExactlyWhatMatches() {
+        Snapshot snapshot =
+                node.store().snapshot(Consistency.FRESH, ScriptedNode.caller()).join();
+        Selection all = Selection.events(BOTH);
+        for (Selection selection : List.of(
+                all, all.backwards().limit(2), all.after(Position.of(170_001)).limit(2), all.limit(0))) {
+            var cheap = new Selection(
+                    Query.ofTypes("Met"), selection.after(), selection.before(), selection.mode(), selection.limit());
+            assertThat(inStretches(snapshot, selection)).isEqualTo(snapshot.select(cheap));
+        }
+        assertThat(snapshot.select(Selection.count(BOTH), outOfTimeAtFirst()).count())
+                .isEqualTo(MEETINGS);
+    }
+
+    @Test
+    void theSearchOfAStreamEndsWhenItsReaderHasGone() {
+        List<Query.Item> items = Collections.nCopies(1000, BOTH.items().getFirst());
+        Subscription.PageGate gone = new Subscription.PageGate() {
+            @Override
+            public Matches read(Supplier<Matches> page) {
+                return page.get();
+            }
+
+            @Override
+            public void requireOpen() {
+                throw new UnavailableException("the reader has gone", Duration.ZERO);
+            }
+        };
+        try (Subscription subscription = node.store()
+                .subscribe(new Query(items), Position.START, ScriptedNode.caller())
+                .join()) {
+            assertThatThrownBy(() -> subscription.next(gone)).hasMessageContaining("the reader has gone");
+        }
+    }
+
+    /** All pages together. */
+    private static Matches inStretches(Snapshot snapshot, Selection selection) {
+        List<StoredEvent> events = new ArrayList<>();
+        for (Selection rest = selection; ; ) {
+            Matches page = snapshot.select(rest, outOfTimeAtFirst());
+            events.addAll(page.events());
+            if (!page.truncated() || events.size() == selection.limit()) return Matches.of(events, page.truncated());
+            Position last = events.getLast().position();
+            rest = (rest.mode() == Selection.Mode.BACKWARDS ? rest.before(last) : rest.after(last))
+                    .limit(selection.limit() - events.size());
+        }
+    }
+
+    private static Subscription.PageGate outOfTimeAtFirst() {
+        AtomicBoolean first = new AtomicBoolean(true);
+        return page -> {
+            if (first.getAndSet(false)) throw new OutOfTimeException();
+            return page.get();
+        };
     }
 
     private static Append tolerating(long meetings) {

@@ -1,6 +1,7 @@
 package io.kestrel.sequencer;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,12 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Ascending offsets of events in a {@link Slice}. */
 final class Postings {
+    /** Fewer are quick to turn into bits again, and keeping those would take more memory than the window allows for. */
+    private static final int LEAST_TO_KEEP_BITS = 32;
+
     private final List<String> typeAtOffset;
     private int[] offsets = new int[2];
     private int size;
 
     /** Made on first use, since few tags are ever asked about while they are in the window. */
     private @Nullable Map<String, Postings> byType;
+
+    private @Nullable BitSet keptBits;
 
     Postings(List<String> typeAtOffset) {
         this.typeAtOffset = typeAtOffset;
@@ -23,14 +29,20 @@ final class Postings {
         if (size == offsets.length) offsets = Arrays.copyOf(offsets, size * 2);
         offsets[size++] = offset;
         if (byType != null) addByType(byType, offset);
+        if (keptBits != null) keptBits.set(offset);
     }
 
     int size() {
         return size;
     }
 
-    int get(int index) {
-        return offsets[index];
+    /** The offsets as a set, which the caller must not change. */
+    BitSet bits() {
+        if (keptBits != null) return keptBits;
+        BitSet bits = new BitSet(newest() + 1);
+        for (int i = 0; i < size; i++) bits.set(offsets[i]);
+        if (size >= LEAST_TO_KEEP_BITS) keptBits = bits;
+        return bits;
     }
 
     int newest() {

@@ -22,7 +22,6 @@ final class Slice {
 
     private final long first;
     private final List<String> types = new ArrayList<>();
-    private final List<List<String>> tags = new ArrayList<>();
     private final Postings everything = new Postings(types);
     private final Map<String, Postings> byTag;
     private final Map<String, Committed> byKey;
@@ -47,7 +46,6 @@ final class Slice {
         for (Event event : append.events()) {
             int offset = types.size();
             types.add(counted(event.type()));
-            tags.add(event.tags());
             everything.add(offset);
             for (String tag : event.tags()) {
                 Postings postings = byTag.get(counted(tag));
@@ -78,8 +76,12 @@ final class Slice {
             return countWithoutWalking(items.getFirst(), from);
 
         // Items may overlap, and an event that matches two still counts once.
-        BitSet matches = new BitSet();
-        for (Query.Item item : items) mark(item, from, matches);
+        BitSet matches = new BitSet(0);
+        for (Query.Item item : items) {
+            if (candidates(item) instanceof Postings rarest && rarest.newest() >= from)
+                matches.or(matching(item, rarest));
+        }
+        matches.clear(0, from);
         return matches.isEmpty() ? Found.NOTHING : new Found(matches.cardinality(), first + matches.length() - 1);
     }
 
@@ -100,23 +102,20 @@ final class Slice {
         return new Found(count, first + newest);
     }
 
-    private void mark(Query.Item item, int from, BitSet matches) {
-        Postings candidates = candidates(item);
-        if (candidates == null) return;
-        if (item.types().isEmpty()) {
-            markAmong(candidates, item, from, matches);
-            return;
-        }
+    /**
+     * This is the serial step, and one append may bring a thousand items. So no event is looked at: each name in the item
+     * costs a machine word for 64 of them.
+     */
+    private BitSet matching(Query.Item item, Postings rarest) {
+        BitSet matches = new BitSet(types.size());
+        if (item.types().isEmpty()) matches.or(rarest.bits());
         for (String type : item.types()) {
-            if (candidates.ofType(type) instanceof Postings typed) markAmong(typed, item, from, matches);
+            if (rarest.ofType(type) instanceof Postings typed) matches.or(typed.bits());
         }
-    }
-
-    private void markAmong(Postings candidates, Query.Item item, int from, BitSet matches) {
-        for (int i = candidates.size() - 1; i >= 0 && candidates.get(i) >= from; i--) {
-            int offset = candidates.get(i);
-            if (item.tags().size() <= 1 || tags.get(offset).containsAll(item.tags())) matches.set(offset);
+        for (String tag : item.tags()) {
+            if (byTag.get(tag) instanceof Postings other && other != rarest) matches.and(other.bits());
         }
+        return matches;
     }
 
     /** The events with the item's rarest tag, or null if one of its tags is absent. */

@@ -14,7 +14,12 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
@@ -89,6 +94,44 @@ class SequencerTest {
     void aClauseThatStartsBeyondItsFindingsIsNeverJudged() {
         Append unchecked = Append.of(Event.of("Sold")).onlyIf(Clause.noneAfter(Query.ALL, Position.of(5)));
         assertThatThrownBy(() -> admit(Group.of(unchecked))).hasMessageContaining("beyond the findings");
+    }
+
+    @Test
+    void clausesOnSeveralBusyTagsAreCountedExactlyWithoutLookingAtEachEvent() {
+        Sequencer large = new Sequencer(0, WindowSize.of(1 << 18));
+        Query both = Query.tagged("odd", "even");
+        List<Event> events = IntStream.range(0, 10_000)
+                .mapToObj(i ->
+                        i % 1000 == 0 ? Event.of("Met", "odd", "even") : Event.of("Seen", i % 2 == 0 ? "even" : "odd"))
+                .toList();
+        large.admit(new Findings(Group.of(Append.of(events))));
+        Function<Integer, Findings> tolerating = meetings -> new Findings(Group.of(Append.of(Event.of("Sold"))
+                .onlyIf(new Condition(Collections.nCopies(1000, new Clause(both, Position.START, meetings))))));
+        assertThat(large.admit(tolerating.apply(9)).answers()).containsExactly(broken(0, 9001));
+
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long beforeWalks = threads.getCurrentThreadCpuTime();
+        for (int clause = 0; clause < 1000; clause++)
+            assertThat(events.stream().filter(both::matches).count()).isEqualTo(10);
+        long beforeAdmit = threads.getCurrentThreadCpuTime();
+        Verdict verdict = large.admit(tolerating.apply(10));
+
+        assertThat(threads.getCurrentThreadCpuTime() - beforeAdmit).isLessThan((beforeAdmit - beforeWalks) / 8);
+        assertThat(verdict.accepted()).isEqualTo(1);
+    }
+
+    @Test
+    void severalTagsAreStillCountedExactlyAsTheirEventsKeepComing() {
+        Sequencer large = new Sequencer(0, WindowSize.of(1 << 18));
+        Clause fifty = new Clause(Query.typeAndTags("Used", "promo:X", "show:1"), Position.START, 49);
+        int sold = 0;
+        for (int buyer = 0; buyer < 100; buyer++) {
+            large.admit(new Findings(
+                    Group.of(Append.of(Event.of("Used", "promo:X"), Event.of("Seen", "promo:X", "show:1")))));
+            Append sale = Append.of(Event.of("Used", "promo:X", "show:1")).onlyIf(fifty);
+            sold += large.admit(new Findings(Group.of(sale))).accepted();
+        }
+        assertThat(sold).isEqualTo(50);
     }
 
     private Verdict admit(Group group) {

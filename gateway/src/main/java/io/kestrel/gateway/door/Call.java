@@ -158,10 +158,17 @@ public final class Call {
         return desk.store().snapshot(consistency, caller).join();
     }
 
+    /** A count in a stream, which may take longer than the call's timeout. */
+    public Matches count(Snapshot snapshot, Selection selection) {
+        try (PagePool.Slot slot = openSlot()) {
+            return snapshot.select(selection, slot);
+        }
+    }
+
     /** Hands over all of a selection's events, however many. Returns whether its limit cut it short. */
     public boolean scan(Snapshot snapshot, Selection selection, PageSink sink) {
         try (PagePool.Slot slot = openSlot()) {
-            return scan(wanted -> slot.read(() -> snapshot.select(wanted)), selection, (events, truncated) -> {
+            return scan(wanted -> snapshot.select(wanted, slot), selection, (events, truncated) -> {
                 sink.accept(events, truncated);
                 awaitWritable();
                 slot.sent();

@@ -122,6 +122,11 @@ final class PagePool {
             }
         }
 
+        @Override
+        public void requireOpen() {
+            requireOpen.run();
+        }
+
         void sent() {
             sending = false;
             freeKib.release(heldKib);

@@ -70,7 +70,7 @@ final class StoreService {
         Snapshot snapshot = call.snapshot(FromWire.consistency(request.hasAtLeast(), request.getAtLeast()));
         String history = ToWire.uuid(call.history());
         if (selection.mode() == Selection.Mode.COUNT) {
-            out.accept(new EventPage(snapshot.select(selection), snapshot.head(), history));
+            out.accept(new EventPage(call.count(snapshot, selection), snapshot.head(), history));
             return;
         }
         call.scan(

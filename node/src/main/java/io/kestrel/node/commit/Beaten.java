@@ -61,6 +61,9 @@ record Beaten(PendingAppend pending, List<AppendResult> answers, int member, Bro
     }
 
     List<AppendResult> answersWithMissed(IndexView view, AppliedLog applied) {
+        if (missedTooMany(view))
+            return answersWith(new Conflict(broken, new Missed(List.of(), Position.of(view.head()), true)));
+
         PageReader reader = new PageReader(view, applied, MOST_MISSED_BYTES);
         TreeMap<Position, StoredEvent> missed = new TreeMap<>();
         Position completeThrough = Position.END;
@@ -79,6 +82,16 @@ record Beaten(PendingAppend pending, List<AppendResult> answers, int member, Bro
                 List.copyOf(missed.headMap(completeThrough, true).values());
         boolean truncated = !completeThrough.equals(Position.END);
         return answersWith(new Conflict(broken, new Missed(oldest, Position.of(view.head()), truncated)));
+    }
+
+    /** Asks only the index. A loser who cannot catch up from the answer reads again, so a part would be read in vain. */
+    private boolean missedTooMany(IndexView view) {
+        for (Clause clause : pending.group.clauses(member)) {
+            long[] missed =
+                    view.find(clause.query(), clause.after().value(), view.head(), false, MOST_MISSED_EVENTS + 1);
+            if (missed.length > MOST_MISSED_EVENTS) return true;
+        }
+        return false;
     }
 
     private List<AppendResult> answersWith(Conflict conflict) {

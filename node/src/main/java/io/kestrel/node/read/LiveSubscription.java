@@ -1,6 +1,7 @@
 package io.kestrel.node.read;
 
 import io.kestrel.index.IndexView;
+import io.kestrel.index.TimeLimit;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
@@ -19,6 +20,8 @@ final class LiveSubscription implements Subscription {
 
     /** A wider query is probed by its own reader, so that it cannot slow the round for everyone else. */
     private static final int MOST_ITEMS_PROBED = 16;
+
+    private static final long PROBE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private final Subscriptions hub;
     private final Query query;
@@ -45,8 +48,7 @@ final class LiveSubscription implements Subscription {
 
             Position after = Position.of(through.get());
             Snapshot snapshot = hub.snapshot();
-            Matches page =
-                    gate.read(() -> snapshot.select(Selection.events(query).after(after)));
+            Matches page = snapshot.select(Selection.events(query).after(after), gate);
             caughtUp = !page.truncated();
             Position reached =
                     caughtUp ? snapshot.head() : page.events().getLast().position();
@@ -81,7 +83,8 @@ final class LiveSubscription implements Subscription {
     private boolean mayMatch(IndexView view, long after) {
         if (after < view.memoryStart() || query.items().size() > MOST_ITEMS_PROBED) return true;
         try {
-            return view.find(query, after, view.head(), false, 1).length > 0;
+            return TimeLimit.until(
+                    System.nanoTime() + PROBE_NANOS, () -> view.find(query, after, view.head(), false, 1).length > 0);
         } catch (RuntimeException _) {
             // The reader will meet the same trouble, and it has someone to tell.
             return true;

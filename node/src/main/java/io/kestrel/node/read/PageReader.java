@@ -57,6 +57,14 @@ public final class PageReader {
         }
     }
 
+    /** @param lastIsBeyond the last position only shows that more events match */
+    Matches page(long[] positions, boolean lastIsBeyond) {
+        int wanted = lastIsBeyond ? positions.length - 1 : positions.length;
+        List<StoredEvent> events = new ArrayList<>();
+        for (int i = 0; i < wanted && bytesLeft > 0; i++) events.add(read(positions, i));
+        return Matches.of(events, events.size() < positions.length);
+    }
+
     private StoredEvent read(long[] positions, int i) {
         long position = positions[i];
         if (batch == null || position < batch.firstPosition() || position > batch.lastPosition()) {

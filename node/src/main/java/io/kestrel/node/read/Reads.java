@@ -65,7 +65,7 @@ public final class Reads {
     }
 
     public CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
-        return reach(consistency, caller).thenApply(view -> new LogSnapshot(view, applied, failures));
+        return reach(consistency, caller).thenApply(view -> new LogSnapshot(view, applied, pool, failures));
     }
 
     public CompletableFuture<IndexView> reach(Consistency consistency, Caller caller) {

@@ -9,6 +9,7 @@ import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Readiness;
 import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Loop;
 import java.time.Duration;
 import java.util.Set;
@@ -24,6 +25,7 @@ public final class Subscriptions implements AutoCloseable {
     private final Readiness readiness;
     private final AppliedLog applied;
     private final IndexedLog indexed;
+    private final FairPool pool;
     private final Failures failures;
     private final long paceNanos;
     private final Set<LiveSubscription> open = ConcurrentHashMap.newKeySet();
@@ -34,12 +36,14 @@ public final class Subscriptions implements AutoCloseable {
             Readiness readiness,
             AppliedLog applied,
             IndexedLog indexed,
+            FairPool pool,
             Failures failures,
             Duration pace,
             Consumer<Throwable> onFatal) {
         this.readiness = readiness;
         this.applied = applied;
         this.indexed = indexed;
+        this.pool = pool;
         this.failures = failures;
         this.paceNanos = pace.toNanos();
         this.loop = new Loop("subscriptions", this::round, onFatal);
@@ -58,7 +62,7 @@ public final class Subscriptions implements AutoCloseable {
     }
 
     Snapshot snapshot() {
-        return new LogSnapshot(readiness.require(), applied, failures);
+        return new LogSnapshot(readiness.require(), applied, pool, failures);
     }
 
     void onWaiting() {

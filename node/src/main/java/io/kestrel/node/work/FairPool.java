@@ -3,6 +3,7 @@ package io.kestrel.node.work;
 import io.kestrel.index.OutOfTimeException;
 import io.kestrel.index.TimeLimit;
 import io.kestrel.node.Caller;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,6 +59,11 @@ public final class FairPool implements AutoCloseable {
     public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work) {
         Task<T> task = new Task<>(caller, work, new CompletableFuture<>());
         return enqueue(task) ? task.result() : CompletableFuture.failedFuture(Unavailable.overloaded());
+    }
+
+    /** For one stretch of a walk that is known to be long. It has no deadline, so the work must bound itself. */
+    public <T> CompletableFuture<T> submitLongWalk(Supplier<T> work) {
+        return submit(Caller.within(LONG_WALKERS, Duration.ofDays(1)), work);
     }
 
     private boolean enqueue(Task<?> task) {
