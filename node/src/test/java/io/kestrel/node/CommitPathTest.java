@@ -259,7 +259,7 @@ class CommitPathTest {
         node.committingAtOnce().commit(Append.of(large, large, large));
         node.commit(buy("seat:A1", "fan:ada"));
         Append late = Append.of(Event.of("Sold"))
-                .onlyIf(Clause.noneEver(Query.tagged("show:1")), Clause.noneEver(Query.tagged("seat:A1")));
+                .onlyIf(Clause.noneEver(Query.tagged("seat:A1")), Clause.noneEver(Query.tagged("show:1")));
 
         Conflict conflict = (Conflict) node.send(late.askingForMissed()).join();
 

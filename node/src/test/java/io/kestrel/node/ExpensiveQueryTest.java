@@ -124,7 +124,9 @@ class ExpensiveQueryTest {
 
     @Test
     void theSearchOfAStreamEndsWhenItsReaderHasGone() {
-        List<Query.Item> items = Collections.nCopies(1000, BOTH.items().getFirst());
+        List<Query.Item> items = IntStream.range(0, 1000)
+                .mapToObj(i -> new Query.Item(List.of("Met", "Seen", "Other" + i), List.of("odd", "even")))
+                .toList();
         Subscription.PageGate gone = new Subscription.PageGate() {
             @Override
             public Matches read(Supplier<Matches> page) {
