@@ -63,6 +63,9 @@ public final class TortureCommand implements Callable<Integer> {
             description = "Read replicas, which are loaded, struck and checked like the voters. Default: 0.")
     int replicas;
 
+    @Option(names = "--secure", description = "Nodes and clients use TLS and tokens.")
+    boolean secure;
+
     @Option(names = "--rate", paramLabel = "N", description = "Appends to start each second. Default: 1000.")
     int rate = 1_000;
 
@@ -126,12 +129,15 @@ public final class TortureCommand implements Callable<Integer> {
             throw CommandFailure.invalid("--minutes must be at least 0.01, and --rate at least 20.");
         if (faults.equals(Set.of(Fault.WIPED_MAJORITY)))
             throw CommandFailure.invalid("wiped_majority only ends a round. Add another fault.");
+        if (secure && !connect.isEmpty())
+            throw CommandFailure.invalid("--secure needs a cluster of the run's own. Leave out --connect.");
         var options = new TortureOptions(
                 dir,
                 Duration.ofMillis((long) (minutes * 60_000)),
                 seed,
                 nodes,
                 replicas,
+                secure,
                 rate,
                 faults,
                 TorturedNode.class.getName(),

@@ -34,6 +34,7 @@ class PlantedBugTest {
                 seed,
                 3,
                 0,
+                false,
                 300,
                 Set.of(bug.broughtOutBy),
                 TorturedNode.class.getName(),

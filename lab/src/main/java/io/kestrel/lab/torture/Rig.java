@@ -7,6 +7,7 @@ import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.LocalCluster;
 import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.lab.net.FaultyNetwork;
+import io.kestrel.lab.torture.load.Keyring;
 import io.kestrel.lab.torture.load.Target;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import io.kestrel.lab.torture.machine.Machine;
@@ -37,6 +38,7 @@ final class Rig implements AutoCloseable {
         ClusterOptions shape = ClusterOptions.in(options.folder().resolve("cluster"))
                 .nodes(voters)
                 .replicas(options.replicas())
+                .secure(options.secure())
                 .customise(spec -> inNarrowTree(spec, options))
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
                         .withMainClass(options.nodeMain())
@@ -51,6 +53,10 @@ final class Rig implements AutoCloseable {
 
     FaultyNetwork network() {
         return network;
+    }
+
+    Keyring keys() {
+        return cluster.secrets().map(Keyring::of).orElseGet(Keyring::empty);
     }
 
     /** The voters. */

@@ -7,6 +7,7 @@ import io.kestrel.lab.check.Verdict;
 import io.kestrel.lab.cluster.ClusterException;
 import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.load.Keyring;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Target;
 import io.kestrel.lab.torture.load.Workload;
@@ -43,8 +44,15 @@ public final class Torture {
         for (int i = 0; i < rounds && total.passed(); i++) {
             TortureOptions round =
                     options.forRound(options.seed() + i, options.length().dividedBy(rounds));
-            progress.accept("Round %d of %d: seed %d, %d voters, %d read replicas, in %s"
-                    .formatted(i + 1, rounds, round.seed(), round.nodes(), round.replicas(), round.folder()));
+            progress.accept("Round %d of %d: seed %d, %d voters, %d read replicas%s, in %s"
+                    .formatted(
+                            i + 1,
+                            rounds,
+                            round.seed(),
+                            round.nodes(),
+                            round.replicas(),
+                            round.secure() ? ", TLS and tokens" : "",
+                            round.folder()));
             Folders.delete(round.folder());
             playRound(round, progress);
             total.add(judge(round, progress));
@@ -59,7 +67,7 @@ public final class Torture {
         Folders.delete(round.folder());
         var dice = new Dice(round.seed());
         try (var history = new HistoryWriter(round.folder().resolve(HISTORY));
-                var workload = new Workload(targets, round.rate(), history, dice.split())) {
+                var workload = new Workload(targets, Keyring.empty(), round.rate(), history, dice.split())) {
             begin(round, workload, history, false);
             long end = System.nanoTime() + round.length().toNanos();
             while (!Patience.within(Duration.ofSeconds(5), () -> System.nanoTime() - end > 0)) {
@@ -86,6 +94,7 @@ public final class Torture {
                 var rig = new Rig(round, history);
                 var workload = new Workload(
                         rig.votersAndReplicas().stream().map(Rig::targetOf).toList(),
+                        rig.keys(),
                         round.rate(),
                         history,
                         dice.split())) {

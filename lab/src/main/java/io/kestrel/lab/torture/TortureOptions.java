@@ -8,6 +8,7 @@ import java.util.Set;
 /**
  * @param folder where nodes run and where evidence stays
  * @param replicas read replicas, besides the {@code nodes} voters
+ * @param secure whether nodes and clients use TLS and tokens
  * @param rate appending errands a second; there are half as many reading ones besides
  * @param nodeMain a main class that starts a node on {@link io.kestrel.lab.torture.machine.Hardware}
  * @param nodeJvmFlags added to each node's own
@@ -19,6 +20,7 @@ public record TortureOptions(
         long seed,
         int nodes,
         int replicas,
+        boolean secure,
         int rate,
         Set<Fault> faults,
         String nodeMain,
@@ -38,6 +40,7 @@ public record TortureOptions(
                 roundSeed,
                 nodes,
                 replicas,
+                secure,
                 rate,
                 faults,
                 nodeMain,

@@ -15,27 +15,31 @@ final class Doors implements AutoCloseable {
     private static final int CONNECTIONS_A_NODE = 4;
     private static final int CLIENTS = 4;
 
+    private final Keyring keys;
     private final ClientRuntime runtime;
     private final Map<String, List<DirectDoor>> direct = new ConcurrentHashMap<>();
     private final List<ClientDoor> clients = new ArrayList<>();
     private volatile List<HttpDoor> http = List.of();
 
-    Doors(List<Target> targets, int threads) {
+    Doors(List<Target> targets, Keyring keys, int threads) {
+        this.keys = keys;
         runtime = ClientRuntime.start(threads);
         targets.forEach(this::add);
         List<String> addresses = targets.stream().map(Target::grpc).toList();
         for (int i = 0; i < CLIENTS; i++)
-            clients.add(new ClientDoor(
-                    KestrelClient.builder(addresses).runtime(runtime).build()));
+            clients.add(new ClientDoor(KestrelClient.builder(addresses)
+                    .runtime(runtime)
+                    .credentials(keys.grpc())
+                    .build()));
     }
 
     synchronized void add(Target target) {
         direct.put(
                 target.id(),
-                Stream.generate(() -> new DirectDoor(target.id(), NodeHandle.open(runtime, target.grpc())))
+                Stream.generate(() -> new DirectDoor(target.id(), NodeHandle.open(runtime, target.grpc(), keys.grpc())))
                         .limit(CONNECTIONS_A_NODE)
                         .toList());
-        http = Stream.concat(http.stream(), Stream.of(new HttpDoor(target.id(), target.http())))
+        http = Stream.concat(http.stream(), Stream.of(new HttpDoor(target.id(), target.http(), keys)))
                 .toList();
     }
 

@@ -15,9 +15,7 @@ import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
-import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -25,12 +23,8 @@ import java.time.Duration;
 import java.util.List;
 
 /** One attempt on one node over HTTP. It waits well past the deadline, so that it is the node that must keep it. */
-record HttpDoor(String node, String address) implements Door {
+record HttpDoor(String node, String address, Keyring keys) implements Door {
     private static final Duration OVERTIME = Duration.ofSeconds(6);
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build();
 
     @Override
     public Call.Route route() {
@@ -86,7 +80,7 @@ record HttpDoor(String node, String address) implements Door {
                         "subscribe", "&query=" + URLEncoder.encode(json, StandardCharsets.UTF_8), Calls.TIMEOUT)
                 .header("Last-Event-ID", after.toString())
                 .build();
-        return EventSource.feed(HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()));
+        return EventSource.feed(keys.http().sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()));
     }
 
     private JsonNode post(String route, Object body, Duration timeout) throws IOException {
@@ -96,14 +90,14 @@ record HttpDoor(String node, String address) implements Door {
     }
 
     private HttpRequest.Builder request(String route, String parameters, Duration timeout) {
-        URI uri = URI.create(
-                "http://%s/v1/%s?timeoutMillis=%d%s".formatted(address, route, timeout.toMillis(), parameters));
-        return HttpRequest.newBuilder(uri).timeout(timeout.plus(OVERTIME));
+        return keys.request("%s/v1/%s?timeoutMillis=%d%s".formatted(address, route, timeout.toMillis(), parameters))
+                .timeout(timeout.plus(OVERTIME));
     }
 
-    private static JsonNode send(HttpRequest.Builder request) throws IOException {
+    private JsonNode send(HttpRequest.Builder request) throws IOException {
         try {
-            return HttpBodies.JSON.readTree(HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+            return HttpBodies.JSON.readTree(keys.http()
+                    .send(request.build(), HttpResponse.BodyHandlers.ofByteArray())
                     .body());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -42,10 +42,10 @@ public final class Workload implements AutoCloseable {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile boolean running = true;
 
-    public Workload(List<Target> targets, int rate, HistoryWriter history, Dice dice) {
+    public Workload(List<Target> targets, Keyring keys, int rate, HistoryWriter history, Dice dice) {
         this.history = history;
         this.dice = dice;
-        doors = new Doors(targets, Math.clamp(rate / 15_000, 2, 8));
+        doors = new Doors(targets, keys, Math.clamp(rate / 15_000, 2, 8));
         calls = new Calls(doors, history);
         readers = new Readers(doors, calls, words);
         buyers = new Buyers(doors, calls, words, readers);

@@ -1,0 +1,51 @@
+package io.kestrel.lab.torture.load;
+
+import io.grpc.ChannelCredentials;
+import io.kestrel.client.Credentials;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.lab.secrets.Secrets;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import org.jspecify.annotations.Nullable;
+
+/** What opens the doors: nothing at all, or TLS and a token. */
+public final class Keyring {
+    private final ChannelCredentials grpc;
+    private final HttpClient http;
+    private final @Nullable String token;
+
+    private Keyring(ChannelCredentials grpc, HttpClient.Builder http, @Nullable String token) {
+        this.grpc = grpc;
+        this.http = http.version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build();
+        this.token = token;
+    }
+
+    public static Keyring empty() {
+        return new Keyring(Credentials.none(), HttpClient.newBuilder(), null);
+    }
+
+    /** The admin's, since the run also gives an operator's orders. */
+    public static Keyring of(Secrets secrets) {
+        return new Keyring(
+                secrets.credentials(Grant.ADMIN),
+                HttpClient.newBuilder().sslContext(secrets.trust()),
+                secrets.secret(Grant.ADMIN));
+    }
+
+    ChannelCredentials grpc() {
+        return grpc;
+    }
+
+    HttpClient http() {
+        return http;
+    }
+
+    HttpRequest.Builder request(String addressAndPath) {
+        if (token == null) return HttpRequest.newBuilder(URI.create("http://" + addressAndPath));
+        return HttpRequest.newBuilder(URI.create("https://" + addressAndPath))
+                .header("Authorization", "Bearer " + token);
+    }
+}
