@@ -30,3 +30,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A leader with a 68 MiB heap ran out of it as the audit of `bench fleet` began to read pages of 3 MiB. On such a heap an answer in one piece now holds 256 KiB. That was not the whole cause: it ran out again, and **this is still open** (see `read-replicas.md`).
 - A leader behind links with a round trip of half a second kept its majority, and so its office, while nearly every append missed its deadline. A leader that no majority has answered within a fifth of the election timeout, for six timeouts, now hands over once. `FailoverTest.aLeaderWhoseLinksAreSlowGivesWay`
 - A read replica would start on a folder that a restore had written to, and could then never mend its log. `ReplicaFileTest`.
+- A leader with slow links gave way only once, so if it was elected again it stayed for good; and where every link was slow, or every machine busy, each node caused one needless election. Followers now say whether a majority answers them promptly, and a slow leader gives way whenever one does. Found in review. `FailoverTest.aSlowLeaderThatIsElectedAgainGivesWayAgain`, `whereEveryLinkIsSlowTheLeaderStays`

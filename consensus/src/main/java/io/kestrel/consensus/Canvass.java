@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks peers for their {@link Report}s, and keeps the latest from each. */
 final class Canvass {
-    private record Answered(Report report, long askedNanos) {}
+    private record Answered(Report report, long askedNanos, long tookNanos) {}
 
     private final PeerNetwork network;
     private final AddressBook addresses;
@@ -51,7 +51,7 @@ final class Canvass {
             askAt(address).whenComplete((report, _) -> {
                 if (report != null && report.id().equals(peer)) {
                     boots.put(peer, report.credentials().boot());
-                    answers.put(peer, new Answered(report, asked));
+                    answers.put(peer, new Answered(report, asked, System.nanoTime() - asked));
                 } else {
                     answers.remove(peer);
                 }
@@ -86,6 +86,10 @@ final class Canvass {
             if (answer.askedNanos - nanos >= 0) reports.put(peer, answer.report);
         });
         return reports;
+    }
+
+    boolean lastAnsweredWithin(String peer, long limitNanos) {
+        return answers.get(peer) instanceof Answered last && last.tookNanos <= limitNanos;
     }
 
     /** The last node with a history that asked this one. A node that is about to be added may know of no other. */

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -81,7 +82,7 @@ final class Leadership {
         // Perhaps only the roster is out of date, and then the next election mends it.
         else if (now - lastQuorumNanos > timeoutNanos) resign("too few confirmed voters answer");
         if (context.self().health() != Health.FIT) leaveToAFitterVoter();
-        else if (promptness.shouldGiveWay(raft.voters())) leaveToANearerVoter();
+        else if (promptness.isSlow(raft.voters())) leaveToANearerVoter();
     }
 
     /** Tells followers of a commit at once, unless a later entry is on its way and will. */
@@ -119,10 +120,15 @@ final class Leadership {
     /** Of those that could lead, one that answers promptly and is least behind. */
     @Nullable
     String bestSuccessor() {
+        return bestSuccessor(_ -> true);
+    }
+
+    private @Nullable String bestSuccessor(Predicate<Echo> suits) {
         long lately = context.clock().nanos() - timeoutNanos / 4;
         List<String> voters = raft.voters().current();
         return heard.entrySet().stream()
                 .filter(peer -> voters.contains(peer.getKey()) && couldLead(peer.getKey()))
+                .filter(peer -> suits.test(peer.getValue().echo))
                 .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
                         .thenComparingLong(peer -> peer.getValue().echo.durableIndex()))
                 .map(Map.Entry::getKey)
@@ -162,9 +168,8 @@ final class Leadership {
     }
 
     private void leaveToANearerVoter() {
-        String successor = bestSuccessor();
+        String successor = bestSuccessor(Echo::wellPlaced);
         if (successor == null || !handingOver.compareAndSet(false, true)) return;
-        context.self().setGaveWay(true);
         LOG.warn(
                 "{} hands leadership to {}: the other voters answer it slowly. Check its network.",
                 context.id(),

@@ -5,10 +5,12 @@ import io.kestrel.consensus.rejoin.Voters;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Notices a leader whose links have become slow. It keeps its majority, so nobody would replace it, and yet every commit
- * pays for its round trips while the others could do better.
+ * pays for its round trips. It gives way only to a voter that would do better, so where every link is slow, or every
+ * machine busy, it stays.
  */
 final class Promptness {
     private static final long LEAST_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -25,27 +27,30 @@ final class Promptness {
         lastQuorumNanos = context.clock().nanos();
     }
 
+    /** Whether a follower would lead promptly. It asks more of itself than of a leader, so that the lead comes to rest. */
+    static boolean isWellPlaced(Context context, Voters voters, Canvass canvass) {
+        return isQuorum(context, voters, peer -> canvass.lastAnsweredWithin(peer, limitNanos(context) / 2));
+    }
+
     void onEcho(String peer, long sentNanos) {
         long now = context.clock().nanos();
-        if (now - sentNanos <= Math.max(LEAST_LIMIT_NANOS, timeoutNanos / 5)) promptAtNanos.put(peer, now);
+        if (now - sentNanos <= limitNanos(context)) promptAtNanos.put(peer, now);
     }
 
-    /**
-     * For the supervisor's thread. A node gives way only once until it has led promptly again, so that where every link
-     * is slow the leadership comes to rest.
-     */
-    boolean shouldGiveWay(Voters voters) {
+    /** Whether no quorum has answered this leader promptly for a long time. For the supervisor's thread. */
+    boolean isSlow(Voters voters) {
         long now = context.clock().nanos();
-        if (context.quorum().reached(voters, voter -> isPrompt(voter, now) ? Standing.CONFIRMED : null)) {
+        if (isQuorum(context, voters, peer -> promptAtNanos.get(peer) instanceof Long at && now - at <= timeoutNanos))
             lastQuorumNanos = now;
-            context.self().setGaveWay(false);
-        }
-        return now - lastQuorumNanos > TIMEOUTS_OF_PATIENCE * timeoutNanos
-                && !context.self().gaveWay();
+        return now - lastQuorumNanos > TIMEOUTS_OF_PATIENCE * timeoutNanos;
     }
 
-    private boolean isPrompt(String voter, long nowNanos) {
-        return voter.equals(context.id())
-                || (promptAtNanos.get(voter) instanceof Long atNanos && nowNanos - atNanos <= timeoutNanos);
+    private static boolean isQuorum(Context context, Voters voters, Predicate<String> prompt) {
+        return context.quorum()
+                .reached(voters, voter -> voter.equals(context.id()) || prompt.test(voter) ? Standing.CONFIRMED : null);
+    }
+
+    private static long limitNanos(Context context) {
+        return Math.max(LEAST_LIMIT_NANOS, context.options().electionTimeout().toNanos() / 5);
     }
 }

@@ -10,19 +10,21 @@ import io.kestrel.consensus.wire.Encoder;
  * @param commitIndex an entry of this term that is committed, or 0
  */
 record Pulse(String leader, String addressee, long term, long commitIndex) {
-    record Echo(Credentials credentials, long term, long durableIndex, Health health) {
+    /** @param wellPlaced whether a quorum answers this follower promptly */
+    record Echo(Credentials credentials, long term, long durableIndex, Health health, boolean wellPlaced) {
         byte[] toBytes() {
             return credentials
                     .writeTo(new Encoder())
                     .number(term)
                     .number(durableIndex)
                     .choice(health)
+                    .flag(wellPlaced)
                     .toBytes();
         }
 
         static Echo parse(byte[] bytes) {
             Decoder in = new Decoder(bytes);
-            return new Echo(Credentials.readFrom(in), in.number(), in.number(), in.choice(Health.values()));
+            return new Echo(Credentials.readFrom(in), in.number(), in.number(), in.choice(Health.values()), in.flag());
         }
     }
 

@@ -14,7 +14,7 @@ final class Self {
     private final long stallLimitNanos;
     private volatile Credentials credentials;
     private volatile LongSupplier hinderedByDamageNanos = () -> 0;
-    private volatile boolean gaveWay;
+    private volatile boolean wellPlaced;
     private volatile boolean stopped;
 
     Self(SegmentLog log, Duration diskStallLimit, Standing standing) {
@@ -59,13 +59,13 @@ final class Self {
         return hinderedByDamageNanos.getAsLong() > stallLimitNanos;
     }
 
-    /** See {@link Promptness#shouldGiveWay}. */
-    boolean gaveWay() {
-        return gaveWay;
+    /** See {@link Promptness#isWellPlaced}. */
+    boolean isWellPlaced() {
+        return wellPlaced;
     }
 
-    void setGaveWay(boolean gaveWay) {
-        this.gaveWay = gaveWay;
+    void setWellPlaced(boolean wellPlaced) {
+        this.wellPlaced = wellPlaced;
     }
 
     void stop() {

@@ -209,7 +209,11 @@ final class Supervisor implements Surroundings {
             running.learnCommit(new LogPoint(pulse.commitIndex(), pulse.term()));
         }
         return CompletableFuture.completedFuture(new Pulse.Echo(
-                        before, term, running.durableIndex(), context.self().health())
+                        before,
+                        term,
+                        running.durableIndex(),
+                        context.self().health(),
+                        context.self().isWellPlaced())
                 .toBytes());
     }
 
@@ -226,6 +230,7 @@ final class Supervisor implements Surroundings {
         } else {
             search.rest(running.voters());
         }
+        context.self().setWellPlaced(Promptness.isWellPlaced(context, running.recentVoters(), canvass));
         running.reviewHeldReplies();
         bookkeeper.tick(running);
     }

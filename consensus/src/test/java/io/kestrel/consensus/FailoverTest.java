@@ -30,6 +30,40 @@ class FailoverTest {
     }
 
     @Test
+    void aSlowLeaderThatIsElectedAgainGivesWayAgain() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode slow = cluster.leader();
+            cluster.wires.slowAnswersTo(slow.address, Duration.ofMillis(130));
+            cluster.commitAmong(cluster.others(slow), "first");
+
+            cluster.await("the slow node to lead again", () -> {
+                Eventually.result(
+                        cluster.leader().consensus().transferLeadership(slow.id).exceptionally(_ -> null));
+                return slow.leads();
+            });
+
+            long term = slow.consensus().term();
+            cluster.await(
+                    "another to lead",
+                    () -> cluster.leaderAmong(cluster.others(slow)).consensus().term() > term);
+        }
+    }
+
+    @Test
+    void whereEveryLinkIsSlowTheLeaderStays() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+            long term = leader.consensus().term();
+
+            cluster.nodes.forEach(node -> cluster.wires.slowAnswersTo(node.address, Duration.ofMillis(130)));
+
+            Eventually.throughout(
+                    Duration.ofSeconds(6),
+                    () -> assertThat(leader.consensus().term()).isEqualTo(term));
+        }
+    }
+
+    @Test
     void aKilledLeaderIsReplacedWithoutWaitingForATimer() {
         try (var cluster = new TestCluster(directory, 3)) {
             cluster.tuning = options -> options.withElectionTimeout(NEVER);
