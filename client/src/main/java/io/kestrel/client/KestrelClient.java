@@ -55,12 +55,12 @@ public final class KestrelClient implements AutoCloseable {
 
     /** Refused means that no attempt was applied, and Unknown that the timeout passed with one still in doubt. */
     public AppendResult append(Append append) {
-        return Loop.await(async.append(append));
+        return append(Group.of(append)).get(0);
     }
 
     /** One answer for each member. */
     public List<AppendResult> append(Group group) {
-        return Loop.await(async.append(group));
+        return Backstop.awaitAppend(async.append(group), group, timeout);
     }
 
     /** Reads what the decision needs, runs its rule, and appends on the condition that nothing relevant has changed. */
@@ -70,7 +70,7 @@ public final class KestrelClient implements AutoCloseable {
 
     /** Returns each selection whole, up to its own limit. For more events than fit in memory, {@link #scan} them. */
     public ReadResult read(Read read) {
-        return Loop.await(async.read(read));
+        return Backstop.awaitRead(async.read(read), timeout);
     }
 
     public Scan scan(Selection selection, Consistency consistency) {
@@ -79,16 +79,16 @@ public final class KestrelClient implements AutoCloseable {
 
     /** A fresh count. */
     public long count(Query query) {
-        return Loop.await(async.count(query));
+        return Backstop.awaitRead(async.count(query), timeout);
     }
 
     /** Whether, and where, an append with this key has committed. */
     public KeyLookup lookUp(String key) {
-        return Loop.await(async.lookUp(key));
+        return Backstop.awaitRead(async.lookUp(key), timeout);
     }
 
     public KeyLookup lookUp(String key, Consistency consistency) {
-        return Loop.await(async.lookUp(key, consistency));
+        return Backstop.awaitRead(async.lookUp(key, consistency), timeout);
     }
 
     /** Follows the log until it is closed, moving to another node whenever its own fails. */

@@ -43,10 +43,7 @@ final class Loop implements Executor {
 
     /** Waits for an answer on behalf of a blocking call, and throws what the call failed with. */
     static <T> T await(CompletableFuture<T> answer) {
-        if (!answer.isDone() && IS_LOOP.isSet()) {
-            throw new IllegalStateException(
-                    "a blocking call would stall the client's own thread; use async() in callbacks");
-        }
+        requireMayWaitFor(answer);
         try {
             return answer.join();
         } catch (CompletionException e) {
@@ -54,6 +51,12 @@ final class Loop implements Executor {
             if (e.getCause() instanceof Error cause) throw cause;
             throw e;
         }
+    }
+
+    static void requireMayWaitFor(CompletableFuture<?> answer) {
+        if (answer.isDone() || !IS_LOOP.isSet()) return;
+        throw new IllegalStateException(
+                "a blocking call would stall the client's own thread; use async() in callbacks");
     }
 
     long ticks() {

@@ -50,7 +50,7 @@ public final class NodeHandle implements AutoCloseable {
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
-        return route.append(group, deadlineNanos(timeout));
+        return Backstop.limitAppend(route.append(group, deadlineNanos(timeout)), group, timeout);
     }
 
     /** The node's one answer, which it may cut short for its size. */

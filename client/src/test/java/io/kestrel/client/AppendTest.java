@@ -14,6 +14,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
@@ -59,6 +60,27 @@ class AppendTest {
         assertThat(cluster.received(Wire.Request::hasAppend))
                 .map(Wire.Request::getAppend)
                 .containsExactly(ToWire.append(SALE), ToWire.append(SALE));
+    }
+
+    @Test
+    void deadlinesAreKeptWhileTheClientsOwnThreadIsHeldUp() {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        Duration timeout = Duration.ofMillis(50);
+        String address = cluster.nodes.get(0).address;
+        try (var runtime = ClientRuntime.start(1)) {
+            KestrelClient client = KestrelClient.builder(List.of(address))
+                    .runtime(runtime)
+                    .build()
+                    .withTimeout(timeout);
+            NodeHandle node = NodeHandle.open(runtime, address);
+            client.async().executor().execute(released.orTimeout(60, TimeUnit.SECONDS)::join);
+
+            assertThat(client.append(SALE)).isInstanceOf(Unknown.class);
+            assertThat(node.append(SALE, timeout).join()).isInstanceOf(Unknown.class);
+            assertThatThrownBy(() -> client.count(Query.ALL)).isInstanceOf(UnavailableException.class);
+
+            assertThat(released.complete(null)).as("it was still held up").isTrue();
+        }
     }
 
     @Test

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a node listens for clients, and how much it spends on them. Port 0 picks a free one.
  *
- * @param eventLoops threads that serve connections, at each door
+ * @param eventLoops threads that serve gRPC connections; HTTP has {@linkplain #httpLoops more}
  * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused.
  *     Requests that are still arriving may hold as much again, and so may the pages of long reads and subscriptions.
  * @param tls null to serve in the clear
@@ -30,6 +30,15 @@ public record GatewayOptions(
         int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 6);
         return new GatewayOptions(
                 grpc, http, eventLoops, Math.min(runtime.maxMemory() / 8, 512L << 20), null, Tokens.notAskedFor());
+    }
+
+    /**
+     * A gRPC loop gains by being busy, as its requests then share messages. An HTTP request shares nothing and costs many
+     * times as much, above all before the compiler has warmed up. A loop that is never needed has no thread.
+     */
+    int httpLoops() {
+        return Math.max(
+                eventLoops, Math.min(4 * eventLoops, Runtime.getRuntime().availableProcessors()));
     }
 
     public GatewayOptions withEventLoops(int count) {

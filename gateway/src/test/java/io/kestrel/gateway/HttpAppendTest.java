@@ -1,12 +1,14 @@
 package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;
@@ -14,6 +16,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -76,6 +80,22 @@ class HttpAppendTest extends DoorTest {
                 send(request("/v1/append").timeout(Duration.ofSeconds(30)).POST(sale));
 
         assertThat(answer.status()).isEqualTo(200);
+    }
+
+    @Test
+    void anAppendWhoseDeadlinePassedWhileItLayUnreadIsRefused() throws IOException {
+        assumeTrue(Epoll.isAvailable(), "only Linux tells when bytes arrived");
+        String post = "POST /v1/append%s HTTP/1.1\r\nContent-Length: 29\r\n%s\r\n{\"events\":[{\"type\":\"%s\"}]}";
+        try (Socket socket = rawHttp(post.formatted("", "", "Stall"))) {
+            await("its loop to be busy", () -> store.stalledThreads.get() == 1);
+            String overdue = post.formatted("?timeoutMillis=50", "Connection: close\r\n", "Tardy");
+            socket.getOutputStream().write(overdue.getBytes(StandardCharsets.UTF_8));
+
+            CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS).execute(() -> store.release.complete(null));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .containsSubsequence("\"first\":1", "HTTP/1.1 503", "the deadline passed");
+        }
     }
 
     @Test

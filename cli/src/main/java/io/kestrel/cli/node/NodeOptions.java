@@ -130,7 +130,8 @@ final class NodeOptions {
     @Option(
             names = "--event-loops",
             paramLabel = "N",
-            description = "Threads that serve clients, at each door. Default: by the number of cores.")
+            description =
+                    "Threads that serve gRPC. HTTP gets up to four times as many. Default: by the number of cores.")
     @Nullable
     Integer eventLoops;
 

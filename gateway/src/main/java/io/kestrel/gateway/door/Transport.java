@@ -3,6 +3,8 @@ package io.kestrel.gateway.door;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.gateway.access.Lobby;
 import io.kestrel.model.StartupException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
@@ -11,6 +13,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -29,7 +32,7 @@ public final class Transport implements AutoCloseable {
     /** All application servers reconnect at once after a failure. */
     public static final int BACKLOG = 4096;
 
-    /** A request's deadline cannot begin while its connection waits to be accepted, and a busy loop takes few turns. */
+    /** A request cannot be answered while its connection waits to be accepted, and a busy loop takes few turns. */
     private static final int ACCEPTS_PER_TURN = 128;
 
     private static final Duration BIND_PATIENCE = Duration.ofSeconds(2);
@@ -71,6 +74,17 @@ public final class Transport implements AutoCloseable {
                 ? unix.getMaxFileDescriptorCount()
                 : Integer.MAX_VALUE;
         return Math.clamp(Math.min(files / 3, Runtime.getRuntime().maxMemory() / Lobby.CONNECTION_BYTES), 16, 100_000);
+    }
+
+    /** How long ago the connection's latest bytes reached this machine, or zero if the kernel does not tell. */
+    public static Duration sinceArrival(Channel connection) {
+        try {
+            return connection instanceof EpollSocketChannel socket
+                    ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
+                    : Duration.ZERO;
+        } catch (ChannelException closed) {
+            return Duration.ZERO;
+        }
     }
 
     public EventExecutor currentLoop() {

@@ -6,6 +6,7 @@ import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.door.Call;
 import io.kestrel.gateway.door.Client;
 import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.door.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.netty.channel.Channel;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** One HTTP connection, on its event loop. It serves a request at a time, and reads no further while another waits. */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private static final long MOST_DISCARDED_BYTES = 8L * Upload.LARGEST_BODY_BYTES;
+    private static final Duration RETRY_AFTER = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private final Channel channel;
@@ -140,14 +143,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             Request request = next.finish();
             Permit permit = new Permit(next.pass(), router.grantNeededFor(request)).require();
-            Call started = new Call(desk, client, permit, request.timeout(), channel::isWritable);
             // An operator needs the status most when the node is overloaded.
-            if (!request.path().equals(AdminRoutes.STATUS)) started.admit(request.bodyBytes());
+            boolean spared = request.path().equals(AdminRoutes.STATUS);
+            Call started =
+                    new Call(desk, client, permit, spared ? request.timeout() : timeLeft(request), channel::isWritable);
+            if (!spared) started.admit(request.bodyBytes());
             call = started;
             router.dispatch(request, started, response);
         } catch (InvalidRequestException | UnavailableException e) {
             Answers.sendFailure(response, e);
         }
+    }
+
+    /** A busy loop's queue is in its sockets. Time spent there counts, and what is overdue is not even parsed. */
+    private Duration timeLeft(Request request) {
+        Duration left = request.timeout().minus(Transport.sinceArrival(channel));
+        if (left.isPositive()) return left;
+        throw new UnavailableException("the deadline passed before this node could read the request", RETRY_AFTER);
     }
 
     private void onAnswered(boolean keepOpen) {
