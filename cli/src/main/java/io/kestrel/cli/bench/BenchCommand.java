@@ -67,8 +67,9 @@ public final class BenchCommand {
                             paramLabel = "CORES",
                             description = "Each node's cores, as for taskset: 0-3/4-7/8-11.")
                     @Nullable
-                    List<String> nodeCores) {
-        return runner.run(new OverloadScenario(nodeCores == null ? List.of() : nodeCores));
+                    List<String> nodeCores,
+            @Option(names = "--bare", description = "Plain gRPC clients that never hold a call back.") boolean bare) {
+        return runner.run(new OverloadScenario(nodeCores == null ? List.of() : nodeCores, bare));
     }
 
     @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")

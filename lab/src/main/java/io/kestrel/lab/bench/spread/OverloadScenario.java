@@ -31,9 +31,14 @@ public final class OverloadScenario implements Scenario {
     private static final double CALM = 0.5;
 
     private final List<String> nodeCores;
+    private final boolean bare;
 
-    /** @param nodeCores for {@code taskset}, dealt out to the nodes in turn; with none, nodes are not pinned */
-    public OverloadScenario(List<String> nodeCores) {
+    /**
+     * @param nodeCores for {@code taskset}, dealt out to the nodes in turn; with none, nodes are not pinned
+     * @param bare the servers do without our client
+     */
+    public OverloadScenario(List<String> nodeCores, boolean bare) {
+        this.bare = bare;
         this.nodeCores = List.copyOf(nodeCores);
     }
 
@@ -46,9 +51,12 @@ public final class OverloadScenario implements Scenario {
     public void run(Run run) {
         if (!run.options().connect().isEmpty() || run.options().nodes() < 3)
             throw new ClusterException("Overload needs a cluster of its own, with 3 nodes or more.");
+        if (bare && run.options().secure())
+            throw new ClusterException("Bare servers speak no TLS. Leave out --secure.");
         int servers = (int) Math.max(1, Math.round(SERVERS * run.options().scale()));
         try (TestBed bed = TestBed.start(run, name(), this::pin, NodeSpec::grpc);
-                var shop = new KestrelShop(bed.withClientsThatShedExcess(), servers);
+                Shop shop =
+                        bare ? new BareShop(bed, servers) : new KestrelShop(bed.withClientsThatShedExcess(), servers);
                 var rush = new Rush(shop, run.options().seed())) {
             new Course(run, bed, shop.meter(), rush, servers * BUYERS_PER_SERVER_AT_PEAK).run();
             run.report().audited(shop.audit());

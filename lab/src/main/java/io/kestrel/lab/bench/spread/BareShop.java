@@ -1,0 +1,141 @@
+package io.kestrel.lab.bench.spread;
+
+import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.RequestCodec;
+import io.kestrel.tickets.Order;
+import io.kestrel.tickets.Rules;
+import io.kestrel.tickets.TicketEvents;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sells through {@link BareServer}s, so the nodes get no help against overload. A buyer who is refused leaves. One whose
+ * call is lost or in doubt sends it again.
+ */
+final class BareShop implements Shop {
+    private static final int MOST_IN_FLIGHT = 500_000;
+
+    private final TestBed bed;
+    private final Meter meter;
+    private final EventLoopGroup loops;
+    private final List<BareServer> servers;
+
+    BareShop(TestBed bed, int serverCount) {
+        this.bed = bed;
+        meter = new Meter(bed.timeline(), bed.processes(), MOST_IN_FLIGHT);
+        loops = new MultiThreadIoEventLoopGroup(
+                Math.max(1, Runtime.getRuntime().availableProcessors() / 2), NioIoHandler.newFactory());
+        servers = IntStream.range(0, serverCount)
+                .mapToObj(number -> new BareServer(number, loops.next(), bed.addresses()))
+                .toList();
+    }
+
+    @Override
+    public void buy(Purchase purchase, long intendedNanos) {
+        Meter.Call call = meter.begin(intendedNanos, false);
+        if (call == null) return;
+        BareServer server = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
+        server.loop.execute(() -> new Buyer(server, purchase, call).read());
+    }
+
+    @Override
+    public Meter meter() {
+        return meter;
+    }
+
+    @Override
+    public List<String> audit() {
+        return bed.audit(Rules.STANDARD);
+    }
+
+    @Override
+    public void close() {
+        servers.forEach(server -> server.loop.execute(server::close));
+        loops.shutdownGracefully(100, 2_000, TimeUnit.MILLISECONDS);
+    }
+
+    private final class Buyer {
+        private final BareServer server;
+        private final Meter.Call call;
+        private final Order order;
+        private final Query seat;
+        private final Query fan;
+        private int conflicts;
+
+        Buyer(BareServer server, Purchase purchase, Meter.Call call) {
+            this.server = server;
+            this.call = call;
+            String seatName = Long.toString(purchase.seat());
+            order = new Order(
+                    Long.toString(purchase.fan()),
+                    Integer.toString(purchase.show()),
+                    List.of(seatName),
+                    null,
+                    purchase.data(),
+                    null);
+            seat = TicketEvents.ofSeat(order.show(), seatName);
+            fan = TicketEvents.ticketsOf(order.fan(), Rules.STANDARD).taken();
+        }
+
+        void read() {
+            Read facts = Read.of(Selection.count(seat), Selection.count(fan)).with(Consistency.ANY);
+            server.send(RequestCodec.read(facts), false, reply -> {
+                if (reply == null) read();
+                else if (reply.hasRead()) decide(FromWire.readResult(reply.getRead()));
+                else call.unanswered(FromWire.refused(reply.getRefused()).toString());
+            });
+        }
+
+        private void decide(ReadResult facts) {
+            if (facts.first().count() > 0 || facts.matches().get(1).count() >= Purchase.TICKETS_PER_FAN) {
+                call.declined(conflicts);
+                return;
+            }
+            append(Append.of(TicketEvents.sold(order)).onlyIf(Clause.noneAfter(seat.or(fan), facts.head())), false);
+        }
+
+        private void append(Append sale, boolean inDoubt) {
+            server.send(RequestCodec.append(sale), true, reply -> {
+                switch (answerIn(reply)) {
+                    case AppendResult.Committed committed -> {
+                        bed.ledger().acknowledged(committed, sale.events());
+                        call.committed("sale", 1, conflicts);
+                    }
+                    case AppendResult.Conflict _ -> {
+                        conflicts++;
+                        read();
+                    }
+                    case AppendResult.Unknown _ -> append(sale, true);
+                    case AppendResult.Refused refused
+                    when inDoubt ->
+                        server.loop.schedule(
+                                () -> append(sale, true), refused.retryAfter().toNanos(), TimeUnit.NANOSECONDS);
+                    case AppendResult other -> call.unanswered(other.toString());
+                }
+            });
+        }
+
+        private static AppendResult answerIn(Wire.@Nullable Reply reply) {
+            if (reply == null) return new AppendResult.Unknown("the connection broke");
+            if (reply.hasAppend()) return FromWire.appendResult(reply.getAppend());
+            return reply.hasInvalid() ? FromWire.invalid(reply.getInvalid()) : FromWire.refused(reply.getRefused());
+        }
+    }
+}
