@@ -12,8 +12,11 @@ import io.kestrel.tickets.Rules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -24,6 +27,8 @@ public final class ApplicationServers implements AutoCloseable {
 
     private final List<KestrelClient> clients = new ArrayList<>();
     private final List<Till> tills = new ArrayList<>();
+    private final Map<ScheduledExecutorService, List<Till>> tillsByLoop = new LinkedHashMap<>();
+    private final ThreadLocal<List<Till>> nearby = ThreadLocal.withInitial(() -> tills);
 
     /** Returns once each has had an answer from the cluster. */
     public ApplicationServers(TestBed bed, int count, Rules rules, Meter meter) {
@@ -34,7 +39,11 @@ public final class ApplicationServers implements AutoCloseable {
         for (KestrelClient client : own) {
             clients.add(client);
             tills.add(new Till(new BoxOffice(client.async(), rules), meter, ledger));
+            tillsByLoop
+                    .computeIfAbsent(client.async().executor(), _ -> new ArrayList<>())
+                    .add(tills.getLast());
         }
+        tillsByLoop.forEach((loop, onIt) -> loop.execute(() -> nearby.set(onIt)));
         Read nothing = Read.of(Selection.count(Query.tagged("bench:connected")));
         clients.stream().map(client -> client.async().read(nothing)).toList().forEach(CompletableFuture::join);
     }
@@ -43,9 +52,15 @@ public final class ApplicationServers implements AutoCloseable {
         return Collections.unmodifiableList(clients);
     }
 
-    /** Any one, as behind a load balancer. */
+    /** The threads that they share. Buyers who arrive there, as they would at a real server, need no hand-off. */
+    public List<ScheduledExecutorService> loops() {
+        return List.copyOf(tillsByLoop.keySet());
+    }
+
+    /** Any one, as behind a load balancer. On one of the {@link #loops}, it is one of those that run there. */
     public Till any(RandomGenerator random) {
-        return tills.get(random.nextInt(tills.size()));
+        List<Till> choice = nearby.get();
+        return choice.get(random.nextInt(choice.size()));
     }
 
     @Override

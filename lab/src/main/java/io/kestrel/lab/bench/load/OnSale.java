@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -29,7 +30,6 @@ public final class OnSale implements AutoCloseable {
     /** Arrivals are random, so aiming at the rate itself would miss it in every second run. */
     private static final double HEADROOM = 1.005;
 
-    private static final double APPENDS_PER_PACER = 30_000;
     private static final int LONGEST_BACKLOG_SECONDS = 5;
     private static final Duration PATIENCE = ApplicationServers.DEADLINE.plusSeconds(10);
 
@@ -57,8 +57,8 @@ public final class OnSale implements AutoCloseable {
         servers = new ApplicationServers(bed, plan.servers(), rules, meter);
         subscribers = new Subscribers(plan, catalogue, servers.clients(), meter, bed);
         var payloads = new Payloads(plan.seed(), plan.dataBytes());
-        for (int i = 0; i < Math.ceil(plan.rate() / APPENDS_PER_PACER); i++) {
-            shoppers.add(new Shoppers(new Pacer("bench-pacer-" + i, random.split()), catalogue, payloads, servers));
+        for (ScheduledExecutorService loop : servers.loops()) {
+            shoppers.add(new Shoppers(Pacer.on(loop, random.split()), catalogue, payloads, servers));
         }
         startNanos = System.nanoTime();
     }

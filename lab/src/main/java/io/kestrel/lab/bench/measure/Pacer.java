@@ -1,11 +1,13 @@
 package io.kestrel.lab.bench.measure;
 
 import java.time.Duration;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -13,43 +15,52 @@ import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread that starts work at its intended time, whatever became of earlier work. Each task is told that time and
+ * Starts work at its intended time, whatever became of earlier work, all on one thread. Each task is told that time and
  * measures from it, so a late pacer makes waits longer, never shorter.
  */
 public final class Pacer implements AutoCloseable {
     /** Sleeping for less would cost more in wake-ups than it gains in punctuality. */
-    private static final long TICK_NANOS = 200_000;
+    private static final long TICK_NANOS = Long.getLong("tick", 250_000);
 
-    private record Timed(long dueNanos, LongConsumer task) implements Comparable<Timed> {
-        @Override
-        public int compareTo(Timed other) {
-            return Long.signum(dueNanos - other.dueNanos);
-        }
-    }
+    /** After this many, whatever else the thread has to do gets its turn. */
+    private static final int TASKS_PER_TURN = 64;
 
-    private final Queue<Timed> inbox = new ConcurrentLinkedQueue<>();
-    private final PriorityQueue<Timed> agenda = new PriorityQueue<>();
-    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private final ScheduledExecutorService executor;
     private final SplittableRandom random;
-    private volatile @Nullable Long endNanos;
-
-    private final Thread thread;
     private final boolean sparse;
+    private final Queue<Agenda.Entry> inbox = new ConcurrentLinkedQueue<>();
+    private final Agenda agenda = new Agenda(System.nanoTime());
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private final Runnable turn = () -> guarded(this::turn);
+    private volatile @Nullable Thread thread;
+    private volatile @Nullable Long endNanos;
+    private volatile long lateNanos;
 
+    /** With a thread of its own. */
     public Pacer(String name, SplittableRandom random) {
-        this(name, random, false);
+        this(
+                Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name(name).daemon().factory()),
+                random,
+                false);
+        finished.whenComplete((_, _) -> executor.shutdown());
     }
 
-    private Pacer(String name, SplittableRandom random, boolean sparse) {
+    private Pacer(ScheduledExecutorService executor, SplittableRandom random, boolean sparse) {
+        this.executor = executor;
         this.random = random;
         this.sparse = sparse;
-        thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
-        thread.start();
+        if (!sparse) executor.execute(turn);
     }
 
-    /** For a few tasks a second. It sleeps until the next is due, so that hundreds of them can share a machine. */
-    public static Pacer sparse(String name, SplittableRandom random) {
-        return new Pacer(name, random, true);
+    /** On a client's event loop, where a server's requests would arrive. It must be closed before the loop is. */
+    public static Pacer on(ScheduledExecutorService loop, SplittableRandom random) {
+        return new Pacer(loop, random, false);
+    }
+
+    /** For a few tasks a second. It does not tick, so that hundreds of them can share a machine. */
+    public static Pacer sparseOn(ScheduledExecutorService loop, SplittableRandom random) {
+        return new Pacer(loop, random, true);
     }
 
     /** Only for tasks, which all run on the pacer's thread. */
@@ -59,8 +70,14 @@ public final class Pacer implements AutoCloseable {
 
     /** Runs {@code task} once, at a time of {@link System#nanoTime}. Any thread may call this. */
     public void at(long dueNanos, LongConsumer task) {
-        inbox.add(new Timed(dueNanos, task));
-        if (sparse) LockSupport.unpark(thread);
+        if (sparse) {
+            Runnable start = () -> guarded(() -> task.accept(dueNanos));
+            executor.schedule(start, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } else if (Thread.currentThread().equals(thread)) {
+            agenda.add(new Agenda.Entry(dueNanos, task));
+        } else {
+            inbox.add(new Agenda.Entry(dueNanos, task));
+        }
     }
 
     /** Runs {@code task} from now on as independent arrivals (a Poisson process) at a positive rate that may vary. */
@@ -70,16 +87,21 @@ public final class Pacer implements AutoCloseable {
             public void accept(long dueNanos) {
                 task.accept(dueNanos);
                 long gapNanos = Math.round(random.nextExponential() * 1e9 / perSecondAt.applyAsDouble(dueNanos));
-                agenda.add(new Timed(dueNanos + gapNanos, this));
+                at(dueNanos + gapNanos, this);
             }
         });
+    }
+
+    /** Whether it is this far behind with its tasks. */
+    public boolean isLateBy(Duration time) {
+        return lateNanos >= time.toNanos();
     }
 
     /** Runs whatever is overdue, drops the rest, and rethrows the failure of a task if there was one. */
     @Override
     public void close() {
         if (endNanos == null) endNanos = System.nanoTime();
-        LockSupport.unpark(thread);
+        if (sparse) executor.schedule(() -> finished.complete(null), 0, TimeUnit.NANOSECONDS);
         finished.join();
     }
 
@@ -103,29 +125,29 @@ public final class Pacer implements AutoCloseable {
         return true;
     }
 
-    private void run() {
-        try {
-            while (true) {
-                long now = System.nanoTime();
-                Long end = endNanos;
-                runDue(end == null ? now : end);
-                if (end != null) break;
-                if (!sparse) sleepUntil(now + TICK_NANOS);
-                else if (inbox.isEmpty() && endNanos == null)
-                    LockSupport.parkNanos(
-                            agenda.isEmpty() ? Long.MAX_VALUE : agenda.element().dueNanos - System.nanoTime());
+    private void turn() {
+        if (thread == null) thread = Thread.currentThread();
+        for (Agenda.Entry added = inbox.poll(); added != null; added = inbox.poll()) agenda.add(added);
+        Long end = endNanos;
+        long nowNanos = end == null ? System.nanoTime() : end;
+        for (int i = 0; i < TASKS_PER_TURN; i++) {
+            Agenda.Entry due = agenda.takeDue(nowNanos);
+            if (i == 0) lateNanos = due == null ? 0 : nowNanos - due.dueNanos;
+            if (due == null) {
+                if (end != null) finished.complete(null);
+                else executor.schedule(turn, nowNanos + TICK_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+                return;
             }
-            finished.complete(null);
-        } catch (RuntimeException | Error e) {
-            finished.completeExceptionally(e);
+            due.task.accept(due.dueNanos);
         }
+        executor.execute(turn);
     }
 
-    private void runDue(long nowNanos) {
-        for (Timed added = inbox.poll(); added != null; added = inbox.poll()) agenda.add(added);
-        while (!agenda.isEmpty() && agenda.element().dueNanos - nowNanos <= 0) {
-            Timed next = agenda.remove();
-            next.task.accept(next.dueNanos);
+    private void guarded(Runnable work) {
+        try {
+            if (!finished.isDone()) work.run();
+        } catch (RuntimeException | Error e) {
+            finished.completeExceptionally(e);
         }
     }
 }

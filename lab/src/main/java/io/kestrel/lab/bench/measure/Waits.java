@@ -6,13 +6,15 @@ import java.util.Base64;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 
 /** How long one group of callers waited. A call with no answer counts as infinitely slow. Thread-safe. */
 public final class Waits {
     private static final long LONGEST_MICROS = TimeUnit.HOURS.toMicros(1);
+    private static final int DIGITS = 3;
 
-    private final AtomicHistogram micros = new AtomicHistogram(LONGEST_MICROS, 3);
+    private final Stripes<AtomicHistogram> micros = new Stripes<>(() -> new AtomicHistogram(LONGEST_MICROS, DIGITS));
     private final LongAdder unanswered = new LongAdder();
 
     public void answered(long waitNanos) {
@@ -20,7 +22,7 @@ public final class Waits {
     }
 
     public void answered(long waitNanos, int calls) {
-        micros.recordValueWithCount(Math.clamp(waitNanos / 1000, 0, LONGEST_MICROS), calls);
+        micros.mine().recordValueWithCount(Math.clamp(waitNanos / 1000, 0, LONGEST_MICROS), calls);
     }
 
     public void neverAnswered(long calls) {
@@ -29,7 +31,7 @@ public final class Waits {
 
     /** For another process to {@link #add}. */
     public String encode() {
-        AtomicHistogram copy = micros.copy();
+        Histogram copy = merged();
         ByteBuffer out = ByteBuffer.allocate(Long.BYTES + copy.getNeededByteBufferCapacity())
                 .putLong(unanswered.sum());
         copy.encodeIntoByteBuffer(out);
@@ -39,7 +41,7 @@ public final class Waits {
     public void add(String encoded) {
         ByteBuffer in = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
         unanswered.add(in.getLong());
-        micros.add(AtomicHistogram.decodeFromByteBuffer(in, LONGEST_MICROS));
+        micros.mine().add(Histogram.decodeFromByteBuffer(in, LONGEST_MICROS));
     }
 
     public long unanswered() {
@@ -48,14 +50,14 @@ public final class Waits {
 
     /** Answered or not. */
     public long count() {
-        return micros.getTotalCount() + unanswered.sum();
+        return micros.all().stream().mapToLong(Histogram::getTotalCount).sum() + unanswered.sum();
     }
 
     /** Infinite if the percentile falls among the unanswered, and 0 if there were no calls. */
     public double percentileMs(double percentile) {
         long rank = (long) Math.ceil(count() * percentile / 100);
         if (rank == 0) return 0;
-        for (HistogramIterationValue step : micros.copy().recordedValues()) {
+        for (HistogramIterationValue step : merged().recordedValues()) {
             if (step.getTotalCountToThisValue() >= rank) return step.getValueIteratedTo() / 1000.0;
         }
         return Double.POSITIVE_INFINITY;
@@ -63,5 +65,11 @@ public final class Waits {
 
     public double p99Ms() {
         return percentileMs(99);
+    }
+
+    private Histogram merged() {
+        var all = new Histogram(LONGEST_MICROS, DIGITS);
+        micros.all().forEach(all::add);
+        return all;
     }
 }

@@ -6,6 +6,7 @@ import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Rules;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 
 final class KestrelShop implements Shop {
@@ -33,6 +34,11 @@ final class KestrelShop implements Shop {
         List<String> seats = List.of(Long.toString(purchase.seat()));
         var order = new Order(prefix + purchase.fan(), prefix + purchase.show(), seats, null, purchase.data(), null);
         servers.any(ThreadLocalRandom.current()).sell(order, intendedNanos);
+    }
+
+    @Override
+    public List<ScheduledExecutorService> loops() {
+        return servers.loops();
     }
 
     @Override

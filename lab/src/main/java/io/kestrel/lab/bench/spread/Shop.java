@@ -2,6 +2,7 @@ package io.kestrel.lab.bench.spread;
 
 import io.kestrel.lab.bench.measure.Meter;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 
 /** A store that sells tickets. */
 public interface Shop extends AutoCloseable {
@@ -10,6 +11,11 @@ public interface Shop extends AutoCloseable {
      * times it from {@code intendedNanos}.
      */
     void buy(Purchase purchase, long intendedNanos);
+
+    /** The threads on which buyers should arrive, if the shop's client has any that it shares with its callers. */
+    default List<ScheduledExecutorService> loops() {
+        return List.of();
+    }
 
     Meter meter();
 

@@ -10,12 +10,12 @@ import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.lab.bench.measure.Zipf;
 import io.kestrel.lab.bench.report.Numbers;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongToDoubleFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Offers one shop purchases at one rate after another. Every store is measured by this same code. */
@@ -23,6 +23,7 @@ final class Trials implements RateSearch.Trial {
     static final double P99_LIMIT_MS = 50;
     private static final Duration SHORT_TRIAL = Duration.ofSeconds(3);
     private static final Duration LEAD_IN = Duration.ofMillis(500);
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofSeconds(45);
     private static final double PURCHASES_PER_PACER = 60_000;
     private static final int SHOWS = 3_000;
@@ -89,24 +90,32 @@ final class Trials implements RateSearch.Trial {
         return new Purchase(seat, random.nextLong(2 * seats), show, payloads.next(random));
     }
 
+    private List<Pacer> pacersFor(double rate) {
+        if (!shop.loops().isEmpty())
+            return shop.loops().stream()
+                    .map(loop -> Pacer.on(loop, seeds.split()))
+                    .toList();
+        return IntStream.range(0, (int) Math.ceil(rate / PURCHASES_PER_PACER))
+                .mapToObj(i -> new Pacer("bench-pacer-" + i, seeds.split()))
+                .toList();
+    }
+
     private Phase offer(double rate, LongToDoubleFunction shareAt, Duration length) {
         offered += rate * length.toNanos() / 1e9;
         long seats = Math.max(FIRST_SEATS, Math.round(offered * SEATS_PER_PURCHASE));
-        int count = (int) Math.ceil(rate / PURCHASES_PER_PACER);
-        List<Pacer> pacers = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            SplittableRandom random = seeds.split();
-            pacers.add(new Pacer("bench-pacer-" + i, random));
-            pacers.getLast()
-                    .repeat(
-                            nanos -> rate * shareAt.applyAsDouble(nanos) / count,
-                            intended -> shop.buy(purchase(seats, random), intended));
+        List<Pacer> pacers = pacersFor(rate);
+        for (Pacer pacer : pacers) {
+            pacer.repeat(
+                    nanos -> rate * shareAt.applyAsDouble(nanos) / pacers.size(),
+                    intended -> shop.buy(purchase(seats, pacer.random()), intended));
         }
         Meter meter = shop.meter();
         Pacer.sleep(LEAD_IN);
         meter.endPhase();
-        // With a whole second's purchases waiting, the trial is cut short and has failed.
-        Pacer.await(() -> meter.inFlight() > rate + 100, length);
+        // With a whole second's purchases waiting, begun or not, the trial is cut short and has failed.
+        Pacer.await(
+                () -> meter.inFlight() > rate + 100 || pacers.stream().anyMatch(pacer -> pacer.isLateBy(LONGEST_WAIT)),
+                length);
         Phase phase = meter.endPhase();
         pacers.forEach(Pacer::close);
         meter.awaitIdle(PATIENCE);

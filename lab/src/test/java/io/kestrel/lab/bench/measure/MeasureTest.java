@@ -3,6 +3,8 @@ package io.kestrel.lab.bench.measure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -55,6 +57,26 @@ class MeasureTest {
                         .filter(due -> due - stalled.join() < 100 * MILLI)
                         .count())
                 .isBetween(9_700L, 10_300L);
+    }
+
+    @Test
+    void theAgendaGivesEachTaskOnceAndAsSoonAsItIsDue() {
+        var random = new SplittableRandom(1);
+        long now = Long.MAX_VALUE - 5_000 * MILLI;
+        var agenda = new Agenda(now);
+        List<Agenda.Entry> waiting = new ArrayList<>();
+        for (int step = 0; step < 20_000; step++) {
+            waiting.add(new Agenda.Entry(now + random.nextLong(-10 * MILLI, 5_000 * MILLI), _ -> {}));
+            agenda.add(waiting.getLast());
+            now += random.nextInt(1_000) == 0 ? 3_000 * MILLI : random.nextLong(MILLI);
+            for (var due = agenda.takeDue(now); due != null; due = agenda.takeDue(now)) {
+                assertThat(due.dueNanos - now).isNotPositive();
+                assertThat(waiting.remove(due)).isTrue();
+            }
+            long then = now;
+            assertThat(waiting.stream().filter(entry -> entry.dueNanos - then <= 0))
+                    .isEmpty();
+        }
     }
 
     @Test
