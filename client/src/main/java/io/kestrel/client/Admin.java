@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -94,7 +95,7 @@ public final class Admin {
         return onLoop(this::firstToAnswer).thenApply(Answering::status);
     }
 
-    private <Q, A> A ask(MethodDescriptor<Q, A> method, Q request) {
+    private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {
         return Loop.await(onLoop(nodes ->
                 firstToAnswer(nodes).thenCompose(first -> Unary.call(route, first.node(), method, request, timeout))));
     }

@@ -9,8 +9,7 @@ import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
-import io.kestrel.protocol.FromWire;
-import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestCodec;
 import java.util.Collections;
 import java.util.List;
@@ -51,7 +50,7 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     @Nullable
-    List<AppendResult> interpret(Wire.Reply reply) {
+    List<AppendResult> interpret(Answer reply) {
         List<AppendResult> results = decode(reply);
         boolean open = false;
         boolean unknown = false;
@@ -81,13 +80,11 @@ final class AppendCall extends Call<List<AppendResult>> {
         return result;
     }
 
-    private List<AppendResult> decode(Wire.Reply reply) {
-        if (reply.hasAppend()) return List.of(FromWire.appendResult(reply.getAppend()));
-        if (reply.hasGroup()) return FromWire.groupResult(reply.getGroup());
-        AppendResult forAll;
-        if (reply.hasInvalid()) forAll = FromWire.invalid(reply.getInvalid());
-        else if (reply.hasRefused()) forAll = FromWire.refused(reply.getRefused());
-        else forAll = new Unknown("the node sent an answer that this client does not know");
+    private List<AppendResult> decode(Answer reply) {
+        if (reply instanceof Answer.ToAppend each && each.results().size() == settled.length) return each.results();
+        AppendResult forAll = reply instanceof Answer.ToAnyCall any
+                ? any.result()
+                : new Unknown("the node sent an answer that does not fit the request");
         return Collections.nCopies(settled.length, forAll);
     }
 

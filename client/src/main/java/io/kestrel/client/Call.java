@@ -1,7 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.model.AppendResult;
-import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Answer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ abstract class Call<T> {
     }
 
     /** The final answer in this reply, or null if it takes another attempt. */
-    abstract @Nullable T interpret(Wire.Reply reply);
+    abstract @Nullable T interpret(Answer reply);
 
     /** The furthest position that the answer proves to be committed. */
     abstract long reach(T value);

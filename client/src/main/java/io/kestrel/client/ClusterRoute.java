@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.decision.Decider;
 import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
@@ -49,7 +48,7 @@ final class ClusterRoute extends Route {
     ClusterRoute(
             Loop loop,
             List<String> seeds,
-            ChannelCredentials credentials,
+            Credentials credentials,
             @Nullable UUID history,
             int mostCalls,
             boolean shedsExcess) {

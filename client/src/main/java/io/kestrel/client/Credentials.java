@@ -1,56 +1,68 @@
 package io.kestrel.client;
 
-import io.grpc.CallCredentials;
-import io.grpc.ChannelCredentials;
-import io.grpc.CompositeChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.Metadata;
-import io.grpc.Status;
-import io.grpc.TlsChannelCredentials;
-import io.kestrel.protocol.CallErrors;
-import java.io.ByteArrayInputStream;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a secure connection, for {@link KestrelClient.Builder#credentials} and {@link NodeHandle#open}. */
 public final class Credentials {
-    private Credentials() {}
+    private static final Credentials NONE = new Credentials(null, null);
 
-    public static ChannelCredentials none() {
-        return InsecureChannelCredentials.create();
+    final @Nullable SslContext tls;
+    final @Nullable Supplier<String> token;
+
+    private Credentials(@Nullable SslContext tls, @Nullable Supplier<String> token) {
+        this.tls = tls;
+        this.token = token;
+    }
+
+    public static Credentials none() {
+        return NONE;
     }
 
     /** TLS, to nodes whose certificates name their host and are signed by an authority in this PEM file. */
-    public static ChannelCredentials tls(Path authority) {
-        try {
-            return TlsChannelCredentials.newBuilder()
-                    .trustManager(new ByteArrayInputStream(Files.readAllBytes(authority)))
-                    .build();
+    public static Credentials tls(Path authority) {
+        try (InputStream pem = Files.newInputStream(authority)) {
+            return tls(SslContextBuilder.forClient().trustManager(pem));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the certificate authority in " + authority, e);
         }
     }
 
+    /** TLS, to nodes whose certificates name their host and are trusted by these, or with null by this JVM. */
+    public static Credentials tlsTrusting(@Nullable TrustManagerFactory authorities) {
+        return tls(SslContextBuilder.forClient().trustManager(authorities));
+    }
+
     /** The supplier is asked whenever a stream opens, on an event loop, so it must not block. */
-    public static ChannelCredentials withToken(ChannelCredentials transport, Supplier<String> token) {
-        return CompositeChannelCredentials.create(transport, new CallCredentials() {
-            @Override
-            public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
-                String secret = token.get().strip();
-                // gRPC would drop such a header, and log it.
-                if (!secret.matches("\\p{Graph}+")) {
-                    applier.fail(
-                            Status.UNAUTHENTICATED.withDescription("the token is empty, or is not one ASCII word"));
-                    return;
-                }
-                Metadata headers = new Metadata();
-                headers.put(CallErrors.AUTHORIZATION, "Bearer " + secret);
-                applier.apply(headers);
-            }
-        });
+    public static Credentials withToken(Credentials transport, Supplier<String> token) {
+        return new Credentials(transport.tls, token);
+    }
+
+    private static Credentials tls(SslContextBuilder trusting) {
+        ApplicationProtocolConfig http2 = new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                ApplicationProtocolNames.HTTP_2);
+        try {
+            SslContext context = trusting.protocols("TLSv1.3", "TLSv1.2")
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .applicationProtocolConfig(http2)
+                    .build();
+            return new Credentials(context, null);
+        } catch (SSLException e) {
+            throw new UncheckedIOException("cannot set up TLS", e);
+        }
     }
 }

@@ -1,19 +1,22 @@
 package io.kestrel.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.kestrel.client.transport.Stream;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.CallErrors;
-import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.Encoded;
+import io.kestrel.protocol.direct.RepliesReader;
 import io.kestrel.protocol.direct.RequestsMessage;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +24,13 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One Exchange stream to one node. Calls made in the same turn of the event loop share a message. It never retries; it
  * tells its {@link Route} what became of each attempt.
  */
-final class Exchange extends ClientCall.Listener<Wire.Replies> {
+final class Exchange implements Stream.Listener {
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final int PING_AFTER_TICKS = Loop.ticksIn(100);
     private static final int SILENT_AFTER_TICKS = Loop.ticksIn(600);
@@ -53,7 +55,8 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
 
     private final Node node;
     private final Route route;
-    private final ClientCall<Encoded, Wire.Replies> stream;
+    private final Stream stream;
+    private final RepliesReader reader = new RepliesReader();
     private final Queue<Attempt> unsent = new ArrayDeque<>();
     private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
     private final Runnable flush = this::flush;
@@ -76,13 +79,11 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     private Exchange(Node node, Route route) {
         this.node = node;
         this.route = route;
-        this.stream = node.newCall(RequestsMessage.EXCHANGE, CallOptions.DEFAULT);
+        this.stream = node.call(StoreGrpc.getExchangeMethod(), null, this);
     }
 
     static Exchange open(Node node, Route route) {
         Exchange exchange = new Exchange(node, route);
-        exchange.stream.start(exchange, new Metadata());
-        exchange.stream.request(Integer.MAX_VALUE);
         exchange.ping();
         return exchange;
     }
@@ -134,7 +135,8 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     List<Call<?>> overdue(Call.Kind kind, ToIntFunction<Call<?>> patienceTicks) {
         if (underWay[kind.ordinal()] == 0) return List.of();
         long now = route.loop.ticks();
-        return Stream.concat(unanswered.values().stream(), unsent.stream())
+        return List.of(unanswered.values(), unsent).stream()
+                .flatMap(Collection::stream)
                 .filter(attempt -> attempt.call.kind == kind && attempt.isCurrent())
                 .filter(attempt -> now - attempt.startTick >= patienceTicks.applyAsInt(attempt.call))
                 .<Call<?>>map(attempt -> attempt.call)
@@ -146,10 +148,10 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     }
 
     /** @param verdict the node's answer to every request that it has not answered, and to any that might follow */
-    private void end(String why, Wire.@Nullable Reply verdict) {
+    private void end(String why, @Nullable Answer verdict) {
         if (ended) return;
         ended = true;
-        stream.cancel(why, null);
+        stream.cancel();
         node.exchangeEnded();
         // The verdict takes back one sending of each call, so those that never left must count as sent.
         if (verdict != null) unsent.stream().filter(Attempt::isCurrent).forEach(attempt -> attempt.call.sent());
@@ -169,7 +171,7 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
         if (!flushDue) flushDue = route.loop.later(flush);
     }
 
-    /** Nothing is handed to gRPC before it can be written, so a call that is still here has certainly not arrived. */
+    /** Nothing is handed to the stream before it can be written, so a call that is still here has certainly not arrived. */
     private void flush() {
         flushDue = false;
         while (!ended && (pingDue || !unsent.isEmpty()) && stream.isReady()) {
@@ -180,7 +182,8 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
             if (!pinned && history != null) message.pin(history);
             pinned = history != null;
             sentUnpinned |= !pinned;
-            stream.sendMessage(message.finish());
+            Encoded bytes = message.finish();
+            stream.send(bytes.bytes(), bytes.length());
         }
     }
 
@@ -206,36 +209,33 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
         return (int) Math.max(1, millis - Math.min(millis / 10, REPLY_MARGIN_MILLIS));
     }
 
-    private void receive(Wire.Replies replies) {
-        if (ended) return;
+    @Override
+    public void onMessage(byte[] bytes) throws IOException {
+        RepliesReader.Message message = reader.read(bytes);
+        Wire.Replies news = message.news();
         silentTicks = 0;
         node.answered();
-        if (replies.hasPong()) awaitingPong = false;
-        if (!replies.getHistory().isEmpty()) foreign = !route.acceptHistory(replies.getHistory());
+        if (news.hasPong()) awaitingPong = false;
+        if (!news.getHistory().isEmpty()) foreign = !route.acceptHistory(news.getHistory());
         if (foreign && sentUnpinned) {
             end("it answers from another history");
             return;
         }
-        route.heard(node, replies, foreign);
-        for (int i = 0; i < replies.getRepliesCount(); i++) {
-            Wire.Reply reply = replies.getReplies(i);
-            Attempt attempt = unanswered.remove(reply.getId());
+        route.heard(node, news, foreign);
+        for (RepliesReader.Reply reply : message.replies()) {
+            Attempt attempt = unanswered.remove(reply.id());
             if (attempt == null) continue;
             newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
             underWay[attempt.call.kind.ordinal()]--;
             stalledTicks[attempt.call.kind.ordinal()] = 0;
-            if (!route.settle(attempt.call, reply) && attempt.isCurrent()) route.attemptFailed(attempt.call, node);
+            if (!route.settle(attempt.call, reply.answer()) && attempt.isCurrent())
+                route.attemptFailed(attempt.call, node);
         }
     }
 
     @Override
-    public void onMessage(Wire.Replies replies) {
-        route.loop.run(() -> receive(replies));
-    }
-
-    @Override
     public void onReady() {
-        route.loop.run(this::flushSoon);
+        if (pingDue || !unsent.isEmpty()) flushSoon();
     }
 
     @Override
@@ -244,17 +244,12 @@ final class Exchange extends ClientCall.Listener<Wire.Replies> {
     }
 
     /** A node explains itself in the trailers only after it has answered every request that it took. */
-    private static Wire.@Nullable Reply verdictIn(Metadata trailers) {
+    private static @Nullable Answer verdictIn(Metadata trailers) {
         RuntimeException explained = CallErrors.fromTrailers(trailers);
-        if (explained instanceof UnavailableException refusal)
-            return Wire.Reply.newBuilder()
-                    .setRefused(ToWire.refused(refusal.asRefusal()))
-                    .build();
+        if (explained instanceof UnavailableException refusal) return new Answer.ToAnyCall(refusal.asRefusal());
         if (explained instanceof InvalidRequestException invalid
                 && invalid.answer().kind() == AppendResult.Invalid.Kind.UNAUTHENTICATED) {
-            return Wire.Reply.newBuilder()
-                    .setInvalid(ToWire.invalid(invalid.answer()))
-                    .build();
+            return new Answer.ToAnyCall(invalid.answer());
         }
         return null;
     }

@@ -1,11 +1,11 @@
 package io.kestrel.client;
 
-import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.kestrel.client.transport.Stream;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.direct.EventPage;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,8 +15,6 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +32,9 @@ final class Feed<T> {
 
     /** What is being streamed, and how far it has come. */
     interface Source<T> {
-        ClientCall<?, EventPage> open(Node node, ClientCall.Listener<EventPage> listener);
+        Stream open(Node node, Stream.Listener listener);
+
+        EventPage parse(byte[] message) throws IOException;
 
         /** Consecutive messages as one. */
         T join(List<T> messages);
@@ -54,7 +54,6 @@ final class Feed<T> {
     private final int patienceTicks;
     private final @Nullable Duration giveUpAfter;
     private final List<T> arrived = new ArrayList<>();
-    private final AtomicLong bytesAhead = new AtomicLong();
     private long arrivedBytes;
     private final Queue<CompletableFuture<Optional<T>>> takers = new ArrayDeque<>();
     private @Nullable Leg leg;
@@ -111,7 +110,8 @@ final class Feed<T> {
         if (finished) return;
         if (leg == null) {
             if (route.loop.ticks() >= resumeAtTick) connect();
-        } else if (!leg.paused.get() && ++leg.quietTicks > (long) patienceTicks << Math.min(failuresInARow, 3)) {
+        } else if (arrivedBytes < AHEAD_BYTES
+                && ++leg.quietTicks > (long) patienceTicks << Math.min(failuresInARow, 3)) {
             lose(leg.node, Failures.unavailable(leg.node.address + " has gone silent or fallen behind"));
         }
     }
@@ -133,8 +133,8 @@ final class Feed<T> {
         }
         Leg next = new Leg(node);
         leg = next;
-        next.call = source.open(node, next);
-        next.requestIfRoom();
+        next.stream = source.open(node, next);
+        if (arrivedBytes >= AHEAD_BYTES) next.stream.pause();
     }
 
     private void receive(Leg from, EventPage message, long bytes) {
@@ -144,7 +144,6 @@ final class Feed<T> {
             return;
         }
         from.node.answered();
-        bytesAhead.addAndGet(bytes);
         arrivedBytes += bytes;
         long seenBefore = route.lastSeen();
         arrived.add(source.decode(message));
@@ -163,14 +162,15 @@ final class Feed<T> {
             if (next == null && failure != null) taker.completeExceptionally(failure);
             else taker.complete(Optional.ofNullable(next));
         }
-        if (leg != null && leg.paused.getAndSet(false)) leg.requestIfRoom();
+        if (leg == null || leg.stream == null) return;
+        if (arrivedBytes < AHEAD_BYTES) leg.stream.resume();
+        else leg.stream.pause();
     }
 
     /** All at once, because a taker gets one turn of a busy loop while a node sends hundreds of messages a second. */
     private T takeArrived() {
         T all = arrived.size() == 1 ? arrived.get(0) : source.join(arrived);
         arrived.clear();
-        bytesAhead.addAndGet(-arrivedBytes);
         arrivedBytes = 0;
         return all;
     }
@@ -201,25 +201,17 @@ final class Feed<T> {
         hand();
     }
 
-    private static long weigh(EventPage message) {
-        long bytes = OVERHEAD_BYTES;
-        for (StoredEvent stored : message.matches().events())
-            bytes += OVERHEAD_BYTES + stored.event().data().size();
-        return bytes;
-    }
-
     private void dropLeg() {
-        if (leg != null && leg.call != null) leg.call.cancel("no longer wanted", null);
+        if (leg != null && leg.stream != null) leg.stream.cancel();
         leg = null;
     }
 
     /** The part of the stream that one node serves. Whatever it says once it has been dropped is ignored. */
-    private final class Leg extends ClientCall.Listener<EventPage> {
+    private final class Leg implements Stream.Listener {
         final Node node;
-        final AtomicBoolean paused = new AtomicBoolean();
 
         @Nullable
-        ClientCall<?, EventPage> call;
+        Stream stream;
 
         int quietTicks;
 
@@ -227,20 +219,14 @@ final class Feed<T> {
             this.node = node;
         }
 
-        void requestIfRoom() {
-            if (call != null && bytesAhead.get() < AHEAD_BYTES) call.request(1);
-            else paused.set(true);
-        }
-
         @Override
-        public void onMessage(EventPage message) {
-            long bytes = weigh(message);
-            bytesAhead.addAndGet(bytes);
-            route.loop.later(() -> {
-                bytesAhead.addAndGet(-bytes);
-                if (equals(leg)) receive(this, message, bytes);
-            });
-            requestIfRoom();
+        public void onMessage(byte[] message) throws IOException {
+            EventPage page = source.parse(message);
+            receive(
+                    this,
+                    page,
+                    message.length
+                            + OVERHEAD_BYTES * (1L + page.matches().events().size()));
         }
 
         @Override

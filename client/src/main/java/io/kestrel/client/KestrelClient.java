@@ -1,7 +1,5 @@
 package io.kestrel.client;
 
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
@@ -138,7 +136,7 @@ public final class KestrelClient implements AutoCloseable {
     public static final class Builder {
         private final List<String> addresses;
         private Duration timeout = Duration.ofSeconds(10);
-        private ChannelCredentials credentials = InsecureChannelCredentials.create();
+        private Credentials credentials = Credentials.none();
         private @Nullable Supplier<String> token;
         private int mostCalls = 100_000;
         private boolean shedsExcess;
@@ -183,7 +181,7 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
-        public Builder credentials(ChannelCredentials transport) {
+        public Builder credentials(Credentials transport) {
             credentials = transport;
             return this;
         }
@@ -202,7 +200,7 @@ public final class KestrelClient implements AutoCloseable {
 
         public KestrelClient build() {
             ClientRuntime threads = runtime != null ? runtime : ClientRuntime.start(1);
-            ChannelCredentials all = token == null ? credentials : Credentials.withToken(credentials, token);
+            Credentials all = token == null ? credentials : Credentials.withToken(credentials, token);
             ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, all, history, mostCalls, shedsExcess);
             route.start();
             return new KestrelClient(route, runtime == null ? threads : null, timeout);

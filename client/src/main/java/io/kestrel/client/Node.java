@@ -1,12 +1,12 @@
 package io.kestrel.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
-import io.grpc.netty.NettyChannelBuilder;
-import io.kestrel.protocol.CallErrors;
-import io.netty.channel.ChannelOption;
+import io.kestrel.client.transport.Connection;
+import io.kestrel.client.transport.Dialer;
+import io.kestrel.client.transport.Stream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Node {
     private static final int FIRST_REST_TICKS = Loop.ticksIn(50);
     private static final int LONGEST_REST_TICKS = Loop.ticksIn(500);
-    private static final int WINDOW_BYTES = 4 << 20;
 
     final String address;
     private final Route route;
-    private @Nullable ManagedChannel channel;
+    private final List<Connection> retired = new ArrayList<>();
+    private @Nullable Connection connection;
     private @Nullable Exchange exchange;
     private int restTicks = FIRST_REST_TICKS;
     private long downUntilTick;
@@ -42,23 +42,20 @@ final class Node {
         throw new IllegalArgumentException("'" + address + "' is not a node's address; write host:port");
     }
 
-    <Q, A> ClientCall<Q, A> newCall(MethodDescriptor<Q, A> method, CallOptions options) {
-        if (channel == null) {
-            channel = NettyChannelBuilder.forTarget("dns:///" + address, route.credentials)
-                    .eventLoopGroup(route.loop.eventLoop)
-                    .channelType(route.loop.socketType)
-                    // Our end may be given the port of a node on this machine that is down, and must not keep it out.
-                    .withOption(ChannelOption.SO_REUSEADDR, true)
-                    .directExecutor()
-                    // Only we know whether an append may have arrived, so only we may send it again.
-                    .disableRetry()
-                    .disableServiceConfigLookUp()
-                    // A fixed window also turns off the pings with which gRPC would tune it.
-                    .flowControlWindow(WINDOW_BYTES)
-                    .maxInboundMessageSize(CallErrors.MAX_MESSAGE_BYTES)
-                    .build();
-        }
-        return channel.newCall(method, options);
+    Stream call(MethodDescriptor<?, ?> method, @Nullable Duration timeout, Stream.Listener listener) {
+        if (connection != null && !connection.takesCalls()) retireConnection();
+        if (connection == null)
+            connection = new Dialer(route.loop.eventLoop, route.loop.socketType, route.credentials.tls, address).dial();
+        return connection.call(method.getFullMethodName(), route.credentials.token, timeout, listener);
+    }
+
+    /** The calls that it has carry on, and the next gets a new one. */
+    private void retireConnection() {
+        if (connection == null) return;
+        connection.retire();
+        retired.add(connection);
+        retired.removeIf(Connection::isClosed);
+        connection = null;
     }
 
     Exchange exchange() {
@@ -76,9 +73,9 @@ final class Node {
         unreachable();
     }
 
-    /** Rests it for a moment. That takes the place of gRPC's own reconnect backoff, which lasts seconds. */
+    /** Rests it for a moment. */
     void unreachable() {
-        if (channel != null) channel.enterIdle();
+        retireConnection();
         if (isDown()) return;
         downUntilTick =
                 route.loop.ticks() + restTicks + ThreadLocalRandom.current().nextInt(restTicks / 2);
@@ -113,7 +110,8 @@ final class Node {
 
     void close(String why) {
         if (exchange != null) exchange.end(why);
-        if (channel != null) channel.shutdownNow();
-        channel = null;
+        retireConnection();
+        retired.forEach(old -> old.close(why));
+        retired.clear();
     }
 }

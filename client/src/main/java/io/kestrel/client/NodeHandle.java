@@ -1,7 +1,5 @@
 package io.kestrel.client;
 
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -31,11 +29,11 @@ public final class NodeHandle implements AutoCloseable {
     }
 
     public static NodeHandle open(ClientRuntime runtime, String address) {
-        return open(runtime, address, InsecureChannelCredentials.create());
+        return open(runtime, address, Credentials.none());
     }
 
     /** Connects when first used, and again after any failure. */
-    public static NodeHandle open(ClientRuntime runtime, String address, ChannelCredentials credentials) {
+    public static NodeHandle open(ClientRuntime runtime, String address, Credentials credentials) {
         Route route = new SingleRoute(runtime.nextLoop(), Node.requireAddress(address), credentials);
         route.start();
         return new NodeHandle(address, route);

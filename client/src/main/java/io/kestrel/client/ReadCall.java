@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
@@ -7,8 +8,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.protocol.FromWire;
-import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestCodec;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */
 final class ReadCall<T> extends Call<T> {
 
-    private final Function<Wire.Reply, T> decoder;
+    private final Function<Answer, @Nullable T> decoder;
     private final ToLongFunction<T> head;
 
-    private ReadCall(long deadlineNanos, byte[] request, Function<Wire.Reply, T> decoder, ToLongFunction<T> head) {
+    private ReadCall(
+            long deadlineNanos, byte[] request, Function<Answer, @Nullable T> decoder, ToLongFunction<T> head) {
         super(Kind.READ, request, deadlineNanos);
         this.decoder = decoder;
         this.head = head;
@@ -32,7 +33,7 @@ final class ReadCall<T> extends Call<T> {
         return new ReadCall<>(
                 deadlineNanos,
                 RequestCodec.read(read),
-                reply -> FromWire.readResult(reply.getRead()),
+                reply -> reply instanceof Answer.ToRead found ? found.result() : null,
                 result -> result.head().value());
     }
 
@@ -42,7 +43,7 @@ final class ReadCall<T> extends Call<T> {
         return new ReadCall<>(
                 deadlineNanos,
                 RequestCodec.lookUp(key, consistency),
-                reply -> FromWire.keyLookup(reply.getLookUp()),
+                reply -> reply instanceof Answer.ToLookUp found ? found.found() : null,
                 found -> found.head().value());
     }
 
@@ -55,10 +56,10 @@ final class ReadCall<T> extends Call<T> {
 
     @Override
     @Nullable
-    T interpret(Wire.Reply reply) {
-        if (reply.hasInvalid()) throw new InvalidRequestException(FromWire.invalid(reply.getInvalid()));
-        if (reply.hasRead() || reply.hasLookUp()) return decoder.apply(reply);
-        setback = FromWire.refused(reply.getRefused());
+    T interpret(Answer reply) {
+        if (!(reply instanceof Answer.ToAnyCall any)) return decoder.apply(reply);
+        if (any.result() instanceof AppendResult.Invalid invalid) throw new InvalidRequestException(invalid);
+        if (any.result() instanceof AppendResult.Refused refused) setback = refused;
         return null;
     }
 

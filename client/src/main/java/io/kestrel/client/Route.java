@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -10,6 +9,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,7 +36,7 @@ abstract class Route {
     private static final long LONGEST_SWEEP_REST_NANOS = 100_000_000;
 
     final Loop loop;
-    final ChannelCredentials credentials;
+    final Credentials credentials;
     final Counters counters = new Counters();
     final Set<Feed<?>> feeds = new HashSet<>();
     private final int mostCalls;
@@ -44,7 +44,7 @@ abstract class Route {
     private long earliestDeadlineNanos;
     private boolean closed;
 
-    Route(Loop loop, ChannelCredentials credentials, int mostCalls) {
+    Route(Loop loop, Credentials credentials, int mostCalls) {
         this.loop = loop;
         this.credentials = credentials;
         this.mostCalls = mostCalls;
@@ -174,7 +174,7 @@ abstract class Route {
     }
 
     /** Returns false if the reply is not final. The first final reply to any attempt is the answer. */
-    final <T> boolean settle(Call<T> call, Wire.Reply reply) {
+    final <T> boolean settle(Call<T> call, Answer reply) {
         if (call.answer.isDone()) return true;
         T value;
         try {

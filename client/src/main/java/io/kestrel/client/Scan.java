@@ -1,16 +1,17 @@
 package io.kestrel.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
+import io.kestrel.client.transport.Stream;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.direct.EventPage;
-import io.kestrel.protocol.direct.PageCodec;
+import io.kestrel.protocol.direct.EventReader;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -90,13 +91,15 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         }
 
         @Override
-        public ClientCall<?, EventPage> open(Node node, ClientCall.Listener<EventPage> listener) {
-            return Unary.start(
-                    node,
-                    PageCodec.SCAN,
-                    CallOptions.DEFAULT,
-                    ToWire.scan(rest, consistency, route.history()),
-                    listener);
+        public Stream open(Node node, Stream.Listener listener) {
+            Stream stream = node.call(StoreGrpc.getScanMethod(), null, listener);
+            stream.sendOnly(ToWire.scan(rest, consistency, route.history()).toByteArray());
+            return stream;
+        }
+
+        @Override
+        public EventPage parse(byte[] message) throws IOException {
+            return EventReader.page(message);
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.grpc.ChannelCredentials;
 import java.util.Collection;
 import java.util.List;
 
@@ -10,7 +9,7 @@ final class SingleRoute extends Route {
 
     private final Node node;
 
-    SingleRoute(Loop loop, String address, ChannelCredentials credentials) {
+    SingleRoute(Loop loop, String address, Credentials credentials) {
         super(loop, credentials, Integer.MAX_VALUE);
         this.node = new Node(address, this);
     }

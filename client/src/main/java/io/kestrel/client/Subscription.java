@@ -1,15 +1,16 @@
 package io.kestrel.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
+import io.kestrel.client.transport.Stream;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.direct.EventPage;
-import io.kestrel.protocol.direct.PageCodec;
+import io.kestrel.protocol.direct.EventReader;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -89,13 +90,15 @@ public final class Subscription implements AutoCloseable {
         }
 
         @Override
-        public ClientCall<?, EventPage> open(Node node, ClientCall.Listener<EventPage> listener) {
-            return Unary.start(
-                    node,
-                    PageCodec.SUBSCRIBE,
-                    CallOptions.DEFAULT,
-                    ToWire.subscribe(query, through, route.history()),
-                    listener);
+        public Stream open(Node node, Stream.Listener listener) {
+            Stream stream = node.call(StoreGrpc.getSubscribeMethod(), null, listener);
+            stream.sendOnly(ToWire.subscribe(query, through, route.history()).toByteArray());
+            return stream;
+        }
+
+        @Override
+        public EventPage parse(byte[] message) throws IOException {
+            return EventReader.delivery(message);
         }
 
         @Override

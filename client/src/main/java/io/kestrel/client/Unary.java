@@ -1,43 +1,34 @@
 package io.kestrel.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
+import com.google.protobuf.MessageLite;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.kestrel.client.transport.Stream;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.StatusWire;
+import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Calls that send one message. */
+/** Calls that send one message and get one. */
 final class Unary {
     private Unary() {}
 
-    static <Q, A> ClientCall<Q, A> start(
-            Node node, MethodDescriptor<Q, A> method, CallOptions options, Q request, ClientCall.Listener<A> listener) {
-        ClientCall<Q, A> call = node.newCall(method, options);
-        call.start(listener, new Metadata());
-        call.sendMessage(request);
-        call.halfClose();
-        return call;
-    }
-
     /** One attempt. It must be made on the loop, and completes there. */
-    static <Q, A> CompletableFuture<A> call(
+    static <Q extends MessageLite, A> CompletableFuture<A> call(
             Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout) {
         if (route.isClosed()) return CompletableFuture.failedFuture(Failures.unavailable(Route.CLOSED));
         CompletableFuture<A> answer = new CompletableFuture<>();
-        ClientCall.Listener<A> listener = new ClientCall.Listener<>() {
+        Stream.Listener listener = new Stream.Listener() {
             @Override
-            public void onMessage(A message) {
-                route.loop.later(() -> {
-                    node.answered();
-                    answer.complete(message);
-                });
+            public void onMessage(byte[] message) {
+                node.answered();
+                answer.complete(method.parseResponse(new ByteArrayInputStream(message)));
             }
 
             @Override
@@ -48,13 +39,14 @@ final class Unary {
                 if (!queued) answer.completeExceptionally(Failures.unavailable(Route.CLOSED));
             }
         };
-        start(
-                        node,
-                        method,
-                        CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS),
-                        request,
-                        listener)
-                .request(1);
+        Stream stream = node.call(method, timeout, listener);
+        stream.sendOnly(request.toByteArray());
+        Runnable giveUp = () -> {
+            stream.cancel();
+            answer.completeExceptionally(Failures.unavailable(node.address + " did not answer in time"));
+        };
+        Future<?> timer = route.loop.eventLoop.schedule(giveUp, timeout.toNanos(), TimeUnit.NANOSECONDS);
+        answer.whenComplete((value, failure) -> timer.cancel(false));
         return answer;
     }
 

@@ -17,6 +17,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Answer;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -257,7 +258,8 @@ class AppendTest {
     private static AppendResult giveUpAfter(int attempts, Wire.Reply... replies) {
         AppendCall call = new AppendCall(Group.of(SALE), 0);
         for (int i = 0; i < attempts; i++) call.sent();
-        for (Wire.Reply reply : replies) assertThat(call.interpret(reply)).isNull();
+        for (Wire.Reply reply : replies)
+            assertThat(call.interpret(Answer.of(reply))).isNull();
         call.giveUp();
         return call.answer.join().get(0);
     }

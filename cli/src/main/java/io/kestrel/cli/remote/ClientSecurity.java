@@ -1,6 +1,5 @@
 package io.kestrel.cli.remote;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.client.Credentials;
@@ -29,18 +28,17 @@ public final class ClientSecurity {
     @Nullable
     Path tokenFile;
 
-    public ChannelCredentials credentials(List<String> addresses) {
+    public Credentials credentials(List<String> addresses) {
         return credentials(addresses, null, null);
     }
 
     /** The usual files count only where no option or variable says otherwise. */
-    ChannelCredentials credentials(
-            List<String> addresses, @Nullable Path usualAuthority, @Nullable Path usualTokenFile) {
+    Credentials credentials(List<String> addresses, @Nullable Path usualAuthority, @Nullable Path usualTokenFile) {
         Path trusted = authority != null ? authority : usualAuthority;
         if (trusted != null && !read(trusted, "--ca").contains("BEGIN CERTIFICATE")) {
             throw CommandFailure.invalid(trusted + " holds no certificate. Give --ca the cluster's ca.pem.");
         }
-        ChannelCredentials transport = trusted == null ? Credentials.none() : Credentials.tls(trusted);
+        Credentials transport = trusted == null ? Credentials.none() : Credentials.tls(trusted);
         String token = token(usualTokenFile);
         if (token == null) return transport;
         if (trusted == null && !addresses.stream().map(Address::parse).allMatch(Address::isLoopback)) {

@@ -1,10 +1,10 @@
 package io.kestrel.cli.remote;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.gateway.access.Grant;
@@ -46,7 +46,7 @@ public final class Connection {
     ClientSecurity security = new ClientSecurity();
 
     /** For a cluster that 'up' started, its own admin's. */
-    public ChannelCredentials credentials() {
+    public Credentials credentials() {
         Path local = dir != null || given != null ? dir : Path.of(UpCommand.DEFAULT_DIR);
         return Optional.ofNullable(local)
                 .filter(folder -> Files.exists(folder.resolve(ClusterFile.NAME)))

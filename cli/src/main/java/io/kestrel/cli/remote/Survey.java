@@ -1,9 +1,9 @@
 package io.kestrel.cli.remote;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.ExitCode;
 import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.Credentials;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
@@ -32,7 +32,7 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
         Duration timeout = connection.timeoutOr(TIMEOUT);
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
         var survey = new Survey(answers);
-        ChannelCredentials credentials = connection.credentials();
+        Credentials credentials = connection.credentials();
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
             answers.putAll(ask(runtime, credentials, connection.addresses(), timeout));
             for (List<String> next = survey.notYetAsked(); !next.isEmpty(); next = survey.notYetAsked())
@@ -126,7 +126,7 @@ record Survey(Map<String, Optional<NodeStatus>> answers) {
     }
 
     private static Map<String, Optional<NodeStatus>> ask(
-            ClientRuntime runtime, ChannelCredentials credentials, List<String> addresses, Duration timeout) {
+            ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
         Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
         for (String address : addresses) {
             NodeHandle node = NodeHandle.open(runtime, address, credentials);

@@ -1,6 +1,5 @@
 package io.kestrel.cli.process;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.cluster.LocalNode;
@@ -28,8 +27,8 @@ abstract class SecureProcessTest extends RealProcessTest {
         return cluster.nodes().getFirst();
     }
 
-    final ChannelCredentials showing(@Nullable String token) {
-        ChannelCredentials tls = Credentials.tls(secrets().authority());
+    final Credentials showing(@Nullable String token) {
+        Credentials tls = Credentials.tls(secrets().authority());
         return token == null ? tls : Credentials.withToken(tls, () -> token);
     }
 

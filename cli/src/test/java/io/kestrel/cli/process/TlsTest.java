@@ -3,7 +3,6 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.cli.ExitCode;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
@@ -79,12 +78,14 @@ class TlsTest extends SecureProcessTest {
     void clientsGetNowhereInTheClearAndRefuseANodeThatTheyCannotVerify() {
         start(options(1).secure(true));
         String admin = secrets().secret(Grant.ADMIN);
-        ChannelCredentials otherAuthority =
+        Credentials otherAuthority =
                 Credentials.tls(Secrets.openOrCreate(dir.resolve("other")).authority());
 
         assertThat(appendWith(Credentials.withToken(Credentials.none(), () -> admin)))
                 .isInstanceOf(AppendResult.Refused.class);
         assertThat(appendWith(Credentials.withToken(otherAuthority, () -> admin)))
+                .isInstanceOf(AppendResult.Refused.class);
+        assertThat(appendWith(Credentials.withToken(Credentials.tlsTrusting(null), () -> admin)))
                 .isInstanceOf(AppendResult.Refused.class);
         assertThatThrownBy(() -> new NodeHttp(first().spec().http()).post("/v1/read", "{}"))
                 .isInstanceOf(IOException.class);
@@ -154,7 +155,7 @@ class TlsTest extends SecureProcessTest {
                 .err();
     }
 
-    private AppendResult appendWith(ChannelCredentials credentials) {
+    private AppendResult appendWith(Credentials credentials) {
         try (KestrelClient client = KestrelClient.builder(cluster.grpcAddresses())
                 .credentials(credentials)
                 .timeout(BRIEFLY)

@@ -8,13 +8,16 @@ import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import io.kestrel.cli.ExitCode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
@@ -28,9 +31,11 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.AdminGrpc;
+import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.StoreGrpc;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -246,8 +251,17 @@ class TokensTest extends SecureProcessTest {
     }
 
     private ManagedChannel channel(@Nullable String token) {
-        ManagedChannel channel =
-                Grpc.newChannelBuilder(first().spec().grpc(), showing(token)).build();
+        var headers = new Metadata();
+        if (token != null) headers.put(CallErrors.AUTHORIZATION, "Bearer " + token);
+        var tls = TlsChannelCredentials.newBuilder();
+        try {
+            tls.trustManager(secrets().authority().toFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ManagedChannel channel = Grpc.newChannelBuilder(first().spec().grpc(), tls.build())
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .build();
         closedAfterwards(channel::shutdownNow);
         return channel;
     }

@@ -1,6 +1,5 @@
 package io.kestrel.lab.bench;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.Credentials;
 import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.cluster.JvmFlags;
@@ -37,7 +36,7 @@ public record BenchOptions(
         List<String> jvmFlags,
         List<String> nodeArguments,
         boolean secure,
-        ChannelCredentials credentials) {
+        Credentials credentials) {
     /** Below this, nodes get small heaps and start quickly. */
     private static final double LIGHT_SCALE = 0.01;
 

@@ -1,7 +1,7 @@
 package io.kestrel.lab.bench;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.audit.LogAudit;
@@ -35,7 +35,7 @@ public final class TestBed implements AutoCloseable {
     private final ClientRuntime runtime;
     private final @Nullable LocalCluster cluster;
     private final List<String> addresses;
-    private final ChannelCredentials credentials;
+    private final Credentials credentials;
     private final Timeline timeline;
     private final ProcessUse processes;
     private final KestrelClient observer;
@@ -47,7 +47,7 @@ public final class TestBed implements AutoCloseable {
     private TestBed(
             @Nullable LocalCluster cluster,
             List<String> addresses,
-            ChannelCredentials credentials,
+            Credentials credentials,
             Timeline timeline,
             double scale) {
         this.cluster = cluster;
@@ -157,7 +157,7 @@ public final class TestBed implements AutoCloseable {
         return addresses;
     }
 
-    public ChannelCredentials credentials() {
+    public Credentials credentials() {
         return credentials;
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.lab.cluster;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.Credentials;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.secrets.Secrets;
@@ -95,7 +94,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** What a client needs in order to do anything here. */
-    public ChannelCredentials credentials() {
+    public Credentials credentials() {
         return secrets == null ? Credentials.none() : secrets.credentials(Grant.ADMIN);
     }
 

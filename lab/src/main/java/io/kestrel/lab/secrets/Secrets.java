@@ -1,6 +1,5 @@
 package io.kestrel.lab.secrets;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.Credentials;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.gateway.access.Grant;
@@ -65,7 +64,7 @@ public record Secrets(Path dir) {
         });
     }
 
-    public ChannelCredentials credentials(Grant grant) {
+    public Credentials credentials(Grant grant) {
         String secret = secret(grant);
         return Credentials.withToken(Credentials.tls(authority()), () -> secret);
     }

@@ -1,29 +1,23 @@
 package io.kestrel.protocol.direct;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.kestrel.model.Matches;
-import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.BiConsumer;
 
 /** The streaming methods of {@code kestrel.v1.Store}, with {@link EventPage} in place of their generated answers. */
 public final class PageCodec {
     public static final MethodDescriptor<Wire.SubscribeRequest, EventPage> SUBSCRIBE =
-            answering(StoreGrpc.getSubscribeMethod(), PageCodec::writeDelivery, PageCodec::readDelivery);
+            answering(StoreGrpc.getSubscribeMethod(), PageCodec::writeDelivery, EventReader::delivery);
     public static final MethodDescriptor<Wire.ScanRequest, EventPage> SCAN =
-            answering(StoreGrpc.getScanMethod(), PageCodec::writePage, PageCodec::readPage);
+            answering(StoreGrpc.getScanMethod(), PageCodec::writePage, EventReader::page);
 
     private interface Reader {
-        EventPage read(CodedInputStream in) throws IOException;
+        EventPage read(byte[] message) throws IOException;
     }
 
     private PageCodec() {}
@@ -46,53 +40,6 @@ public final class PageCodec {
         out.text(Wire.Page.HISTORY_FIELD_NUMBER, page.history());
     }
 
-    private static EventPage readDelivery(CodedInputStream in) throws IOException {
-        List<StoredEvent> events = new ArrayList<>();
-        long through = 0;
-        String history = "";
-        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-            switch (WireFormat.getTagFieldNumber(tag)) {
-                case Wire.Delivery.EVENTS_FIELD_NUMBER -> events.add(EventCodec.readStored(in));
-                case Wire.Delivery.THROUGH_FIELD_NUMBER -> through = in.readUInt64();
-                case Wire.Delivery.HISTORY_FIELD_NUMBER -> history = in.readString();
-                default -> in.skipField(tag);
-            }
-        }
-        return new EventPage(Matches.of(events, false), Position.of(through), history);
-    }
-
-    private static EventPage readPage(CodedInputStream in) throws IOException {
-        Matches matches = Matches.counted(0);
-        long head = 0;
-        String history = "";
-        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-            switch (WireFormat.getTagFieldNumber(tag)) {
-                case Wire.Page.HEAD_FIELD_NUMBER -> head = in.readUInt64();
-                case Wire.Page.MATCHES_FIELD_NUMBER -> matches = readMatches(in);
-                case Wire.Page.HISTORY_FIELD_NUMBER -> history = in.readString();
-                default -> in.skipField(tag);
-            }
-        }
-        return new EventPage(matches, Position.of(head), history);
-    }
-
-    private static Matches readMatches(CodedInputStream in) throws IOException {
-        List<StoredEvent> events = new ArrayList<>();
-        long count = 0;
-        boolean truncated = false;
-        int outer = in.pushLimit(in.readRawVarint32());
-        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-            switch (WireFormat.getTagFieldNumber(tag)) {
-                case Wire.Matches.EVENTS_FIELD_NUMBER -> events.add(EventCodec.readStored(in));
-                case Wire.Matches.COUNT_FIELD_NUMBER -> count = in.readUInt64();
-                case Wire.Matches.TRUNCATED_FIELD_NUMBER -> truncated = in.readBool();
-                default -> in.skipField(tag);
-            }
-        }
-        in.popLimit(outer);
-        return new Matches(events, count, truncated);
-    }
-
     private static <Q> MethodDescriptor<Q, EventPage> answering(
             MethodDescriptor<Q, ?> method, BiConsumer<ProtoWriter, EventPage> writer, Reader reader) {
         var pages = new MethodDescriptor.Marshaller<EventPage>() {
@@ -109,7 +56,7 @@ public final class PageCodec {
             @Override
             public EventPage parse(InputStream stream) {
                 try {
-                    return reader.read(CodedInputStream.newInstance(Encoded.readAll(stream)));
+                    return reader.read(Encoded.readAll(stream));
                 } catch (IOException malformed) {
                     throw Status.INTERNAL
                             .withDescription("a malformed page")

@@ -1,16 +1,10 @@
 package io.kestrel.protocol.direct;
 
-import io.grpc.MethodDescriptor;
-import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
 import java.util.UUID;
 
 /** Gathers calls from {@link RequestCodec} into one {@code Requests} message. With none, it is a ping. */
 public final class RequestsMessage {
-    public static final MethodDescriptor<Encoded, Wire.Replies> EXCHANGE = StoreGrpc.getExchangeMethod().toBuilder(
-                    Encoded.MARSHALLER, StoreGrpc.getExchangeMethod().getResponseMarshaller())
-            .build();
-
     private final ProtoWriter out = new ProtoWriter(0);
 
     public void add(long id, int timeoutMillis, byte[] call) {

@@ -1,10 +1,12 @@
 package io.kestrel.protocol.direct;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
@@ -16,11 +18,14 @@ import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -61,7 +66,7 @@ class DirectCodecTest {
                     .addRequests(request(4, 1).setLookUp(ToWire.lookUp(append.key(), read.consistency())))
                     .setHistory(history.toString())
                     .build();
-            assertThat(Encoded.readAll(RequestsMessage.EXCHANGE.streamRequest(message.finish())))
+            assertThat(Encoded.readAll(Encoded.MARSHALLER.stream(message.finish())))
                     .isEqualTo(expected.toByteArray());
         }
     }
@@ -92,6 +97,35 @@ class DirectCodecTest {
     }
 
     @Test
+    void repliesAreReadAsGeneratedCodeReadsThem() throws IOException {
+        RepliesReader reader = new RepliesReader();
+        for (int round = 0; round < ROUNDS; round++) {
+            Wire.Replies.Builder news = Wire.Replies.newBuilder().setMembersChanged(random.nextInt(8) == 0);
+            if (random.nextBoolean()) news.getLeaderBuilder().setGrpcAddress("node" + random.nextInt(2));
+            List<Wire.Reply> replies = some(4, this::reply);
+
+            RepliesReader.Message read =
+                    reader.read(news.clone().addAllReplies(replies).build().toByteArray());
+
+            assertThat(read.news()).isEqualTo(news.build());
+            assertThat(read.replies())
+                    .isEqualTo(replies.stream()
+                            .map(reply -> new RepliesReader.Reply(reply.getId(), Answer.of(reply)))
+                            .toList());
+        }
+    }
+
+    @Test
+    void aReplyThatIsCutShortIsNoAnswer() {
+        for (int round = 0; round < ROUNDS; round++) {
+            byte[] whole = Wire.Replies.newBuilder().addReplies(reply()).build().toByteArray();
+            byte[] part = Arrays.copyOf(whole, random.nextInt(1, whole.length));
+
+            assertThatIOException().isThrownBy(() -> new RepliesReader().read(part));
+        }
+    }
+
+    @Test
     void aFieldFromANewerNodeIsPassedOver() {
         ProtoWriter out = new ProtoWriter(0);
         out.text(99, "new");
@@ -111,6 +145,23 @@ class DirectCodecTest {
 
     private static Wire.Request.Builder request(long id, int timeoutMillis) {
         return Wire.Request.newBuilder().setId(id).setTimeoutMillis(timeoutMillis);
+    }
+
+    private Wire.Reply reply() {
+        Wire.Reply.Builder reply = Wire.Reply.newBuilder().setId(number());
+        AppendResult committed = new AppendResult.Committed(position(), position(), random.nextBoolean());
+        AppendResult conflict = new AppendResult.Conflict(new AppendResult.BrokenClause(1, position()));
+        Supplier<Matches> matches = () -> new Matches(
+                some(2, () -> new StoredEvent(position(), random.nextLong(), event())), number(), random.nextBoolean());
+        switch (random.nextInt(6)) {
+            case 0 -> reply.setAppend(ToWire.appendResult(committed));
+            case 1 -> reply.setAppend(ToWire.appendResult(committed).toBuilder().setKey("made by the node"));
+            case 2 -> reply.setAppend(ToWire.appendResult(conflict));
+            case 3 -> reply.setRead(ToWire.readResult(new ReadResult(position(), some(3, matches))));
+            case 4 -> reply.getRefusedBuilder().setReason(text());
+            default -> {}
+        }
+        return reply.build();
     }
 
     private Append append() {

@@ -1,6 +1,5 @@
 package io.kestrel.lab.bench.audit;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.NodeHandle;
@@ -30,13 +29,13 @@ public final class NodeCopy implements LogCopy {
 
     private final String address;
     private final ClientRuntime runtime;
-    private final ChannelCredentials credentials;
+    private final Credentials credentials;
 
     public NodeCopy(ClientRuntime runtime, String address) {
         this(runtime, address, Credentials.none());
     }
 
-    public NodeCopy(ClientRuntime runtime, String address, ChannelCredentials credentials) {
+    public NodeCopy(ClientRuntime runtime, String address, Credentials credentials) {
         this.credentials = credentials;
         this.address = address;
         this.runtime = runtime;

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pacer implements AutoCloseable {
     /** Sleeping for less would cost more in wake-ups than it gains in punctuality. */
-    private static final long TICK_NANOS = Long.getLong("tick", 250_000);
+    private static final long TICK_NANOS = 500_000;
 
-    /** After this many, whatever else the thread has to do gets its turn. */
-    private static final int TASKS_PER_TURN = 64;
+    /** After this many, whatever else the thread has to do gets its turn. Enough for a backlog to share messages. */
+    private static final int TASKS_PER_TURN = 2_048;
 
     private final ScheduledExecutorService executor;
     private final SplittableRandom random;
@@ -31,7 +31,6 @@ public final class Pacer implements AutoCloseable {
     private final Queue<Agenda.Entry> inbox = new ConcurrentLinkedQueue<>();
     private final Agenda agenda = new Agenda(System.nanoTime());
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
-    private final Runnable turn = () -> guarded(this::turn);
     private volatile @Nullable Thread thread;
     private volatile @Nullable Long endNanos;
     private volatile long lateNanos;
@@ -50,7 +49,7 @@ public final class Pacer implements AutoCloseable {
         this.executor = executor;
         this.random = random;
         this.sparse = sparse;
-        if (!sparse) executor.execute(turn);
+        if (!sparse) executor.execute(this::turn);
     }
 
     /** On a client's event loop, where a server's requests would arrive. It must be closed before the loop is. */
@@ -126,6 +125,10 @@ public final class Pacer implements AutoCloseable {
     }
 
     private void turn() {
+        guarded(this::runDue);
+    }
+
+    private void runDue() {
         if (thread == null) thread = Thread.currentThread();
         for (Agenda.Entry added = inbox.poll(); added != null; added = inbox.poll()) agenda.add(added);
         Long end = endNanos;
@@ -135,12 +138,12 @@ public final class Pacer implements AutoCloseable {
             if (i == 0) lateNanos = due == null ? 0 : nowNanos - due.dueNanos;
             if (due == null) {
                 if (end != null) finished.complete(null);
-                else executor.schedule(turn, nowNanos + TICK_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+                else executor.schedule(this::turn, nowNanos + TICK_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
                 return;
             }
             due.task.accept(due.dueNanos);
         }
-        executor.execute(turn);
+        executor.execute(this::turn);
     }
 
     private void guarded(Runnable work) {

@@ -1,6 +1,5 @@
 package io.kestrel.lab.torture.load;
 
-import io.grpc.ChannelCredentials;
 import io.kestrel.client.Credentials;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.secrets.Secrets;
@@ -11,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What opens the doors: nothing at all, or TLS and a token. */
 public final class Keyring {
-    private final ChannelCredentials grpc;
+    private final Credentials grpc;
     private final HttpClient http;
     private final @Nullable String token;
 
-    private Keyring(ChannelCredentials grpc, HttpClient.Builder http, @Nullable String token) {
+    private Keyring(Credentials grpc, HttpClient.Builder http, @Nullable String token) {
         this.grpc = grpc;
         this.http = http.version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -35,7 +34,7 @@ public final class Keyring {
                 secrets.secret(Grant.ADMIN));
     }
 
-    ChannelCredentials grpc() {
+    Credentials grpc() {
         return grpc;
     }
 

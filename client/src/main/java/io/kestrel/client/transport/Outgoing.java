@@ -1,0 +1,32 @@
+package io.kestrel.client.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/** A message that is being sent, behind gRPC's prefix: a zero for "not compressed", and four bytes of length. */
+final class Outgoing {
+    static final int PREFIX_BYTES = 5;
+
+    /** Whether it ends our side of the stream. */
+    final boolean isLast;
+
+    private final byte[] bytes;
+    private final int length;
+    private int offset = -PREFIX_BYTES;
+
+    Outgoing(byte[] bytes, int length, boolean isLast) {
+        this.bytes = bytes;
+        this.length = length;
+        this.isLast = isLast;
+    }
+
+    int remaining() {
+        return length - offset;
+    }
+
+    void moveTo(ByteBuf out, int count) {
+        int end = offset + count;
+        for (; offset < Math.min(0, end); offset++) out.writeByte((int) ((long) length >>> (-8 * (offset + 1))));
+        if (end > offset) out.writeBytes(bytes, offset, end - offset);
+        offset = end;
+    }
+}
