@@ -8,4 +8,10 @@ package io.kestrel.gateway.door;
  * @param streams its open subscriptions
  * @param calls its open gRPC calls of any kind
  */
-public record Client(long id, Budget.Share arriving, Budget.Share bytes, Budget.Share streams, Budget.Share calls) {}
+public record Client(
+        long id,
+        Budget.Share arriving,
+        Budget.Share backlog,
+        Budget.Share bytes,
+        Budget.Share streams,
+        Budget.Share calls) {}

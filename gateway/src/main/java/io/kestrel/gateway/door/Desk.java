@@ -37,6 +37,7 @@ public final class Desk {
 
     private final EventStore store;
     private final Budget arriving;
+    private final Budget backlog;
     private final Budget bytes;
     private final Budget streams;
     private final Budget calls;
@@ -49,6 +50,7 @@ public final class Desk {
     public Desk(EventStore store, long bytesInFlight) {
         this.store = store;
         this.arriving = new Budget(bytesInFlight);
+        this.backlog = new Budget(bytesInFlight / 4);
         this.bytes = new Budget(bytesInFlight);
         this.calls = new Budget(Math.max(16_384, bytesInFlight / BYTES_PER_CALL));
         this.pages = new PagePool(bytesInFlight);
@@ -65,12 +67,21 @@ public final class Desk {
 
     public Client newClient() {
         return new Client(
-                clients.incrementAndGet(), arriving.newShare(), bytes.newShare(), streams.newShare(), calls.newShare());
+                clients.incrementAndGet(),
+                arriving.newShare(),
+                backlog.newShare(),
+                bytes.newShare(),
+                streams.newShare(),
+                calls.newShare());
     }
 
-    /** How many requests {@link #admit} has refused for overload. */
+    /** How many requests the doors have refused for overload. */
     public long shed() {
         return shed.sum();
+    }
+
+    public void countShed() {
+        shed.increment();
     }
 
     public long bytesInFlight() {

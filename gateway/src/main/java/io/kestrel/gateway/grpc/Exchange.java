@@ -12,8 +12,10 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Caller;
+import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Objects;
@@ -25,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +40,15 @@ import org.jspecify.annotations.Nullable;
  * does not read its replies is stalled: no more of its requests are taken until it does.
  */
 final class Exchange extends ServerCall.Listener<byte[]> {
-    /** After this many requests the loop's other connections get their turn. */
-    private static final int REQUESTS_PER_TURN = 256;
+    /** After this much the loop's other connections get their turn. */
+    private static final int BYTES_PER_TURN = 32 << 10;
+
+    // What taking and refusing a request count for, besides its size.
+    private static final int TAKING_BYTES = 1024;
+    private static final int REFUSING_BYTES = 32;
+
+    private static final Wire.Refused OVERLOADED =
+            ToWire.refused(Unavailable.overloaded().asRefusal());
 
     private static final int UNWRITTEN_BYTES = 512 << 10;
 
@@ -49,17 +59,19 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     private final Pass pass = TokenCheck.permit().pass();
     private final Supplier<NodeStatus> status;
     private final Outbox outbox;
+    private final Backlog backlog;
+    private final Rota rota;
 
     private final Queue<Ticket> finished = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnScheduled = new AtomicBoolean();
     private final Consumer<Ticket> onDone = this::onDone;
     private final Runnable turn = this::turn;
+    private final BooleanSupplier takeRequests = this::takeRequests;
 
     private @Nullable UUID pinned;
-    private @Nullable Envelope envelope;
-    private long arrivalNanos;
     private int inFlight;
     private boolean awaitingMessage;
+    private boolean inRota;
     /** Set once no more requests will be taken. The stream ends this way when those in flight are answered. */
     private @Nullable StatusRuntimeException ending;
 
@@ -72,6 +84,8 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         this.client = GrpcDoor.clientOf(call);
         this.status = status;
         this.outbox = new Outbox(call, desk.store(), status.get().node(), client.bytes());
+        this.backlog = new Backlog(client.backlog());
+        this.rota = Rota.of(loop);
     }
 
     Exchange open(Metadata headers) {
@@ -91,17 +105,16 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     public void onMessage(byte[] message) {
         if (closed) return;
         awaitingMessage = false;
-        arrivalNanos = System.nanoTime();
         try {
             pass.require(Grant.READ);
             Envelope opened = new Envelope(message);
             if (!opened.history().isEmpty()) pinned = FromWire.uuid("history", opened.history());
-            if (opened.hasNext()) envelope = opened;
+            if (opened.hasNext()) backlog.add(opened, message.length, pinned, System.nanoTime());
             else outbox.addPong(status.get());
         } catch (InvalidRequestException | UnavailableException e) {
             ending = GrpcDoor.toStatus(e);
         }
-        takeRequests();
+        keepReading();
         // Replies leave in a later turn, so that whatever else this read of the socket brought can share a message.
         scheduleTurn();
     }
@@ -121,7 +134,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     @Override
     public void onCancel() {
         closed = true;
-        envelope = null;
+        backlog.clear();
         outbox.releaseWritten();
     }
 
@@ -149,47 +162,69 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         turnScheduled.set(false);
         for (Ticket ticket = finished.poll(); ticket != null; ticket = finished.poll()) answer(ticket);
         if (closed) return;
-        takeRequests();
         outbox.flush();
-        if (call.isReady()) {
-            outbox.releaseWritten();
-            if (envelope != null) scheduleTurn();
-        }
-        if (ending != null && envelope == null && inFlight == 0) close(ending);
+        if (call.isReady()) outbox.releaseWritten();
+        keepReading();
+        if (ending != null && backlog.isEmpty() && inFlight == 0) close(ending);
     }
 
     private void close(StatusRuntimeException how) {
         if (closed) return;
         outbox.flush();
         closed = true;
+        backlog.clear();
         call.close(how.getStatus(), Objects.requireNonNullElseGet(how.getTrailers(), Metadata::new));
     }
 
-    private void takeRequests() {
-        Envelope current = envelope;
-        for (int taken = 0; current != null && current.hasNext(); taken++) {
-            if (taken == REQUESTS_PER_TURN || !call.isReady()) return;
-            take(current);
+    private void keepReading() {
+        if (closed || !call.isReady()) return;
+        if (!inRota && !backlog.isEmpty()) {
+            inRota = true;
+            rota.join(takeRequests);
         }
-        envelope = null;
-        if (!awaitingMessage && ending == null && call.isReady()) {
+        if (!awaitingMessage && ending == null && backlog.hasRoom()) {
             awaitingMessage = true;
             call.request(1);
         }
     }
 
-    private void take(Envelope from) {
-        int bytes = from.advance();
+    /** Returns whether more are waiting. */
+    private boolean takeRequests() {
+        int left = BYTES_PER_TURN;
+        while (left > 0 && call.isReady() && backlog.oldest() instanceof Backlog.Message message) {
+            int bytes = message.requests().advance();
+            if (backlog.isExcess(message)) {
+                refuse(message.requests().salvageId());
+                left -= REFUSING_BYTES;
+            } else {
+                take(message, bytes);
+                left -= TAKING_BYTES + bytes;
+            }
+        }
+        scheduleTurn();
+        inRota = call.isReady() && !backlog.isEmpty();
+        return inRota;
+    }
+
+    /** Unread, since most of what an overload brings may end here. */
+    private void refuse(long id) {
+        desk.countShed();
+        outbox.add(Wire.Reply.newBuilder().setId(id).setRefused(OVERLOADED).build());
+    }
+
+    private void take(Backlog.Message message, int bytes) {
+        Envelope from = message.requests();
         long charge = 0;
         Ticket ticket;
         CompletableFuture<?> outcome;
         try {
-            desk.requireHistory(pinned);
+            desk.requireHistory(message.pinned());
             charge = desk.admit(client, bytes);
             Wire.Request request = from.parse();
             pass.require(request.hasAppend() || request.hasGroup() ? Grant.APPEND : Grant.READ);
             ticket = new Ticket(request, charge, onDone);
-            outcome = ticket.submit(request, desk, new Caller(client.id(), arrivalNanos + timeoutNanos(request)));
+            outcome = ticket.submit(
+                    request, desk, new Caller(client.id(), message.arrivalNanos() + timeoutNanos(request)));
         } catch (RuntimeException e) {
             if (charge > 0) desk.dismiss(client, charge);
             outbox.add(Ticket.rejection(from.salvageId(), e));

@@ -1,0 +1,74 @@
+package io.kestrel.gateway.grpc;
+
+import io.kestrel.gateway.door.Budget;
+import java.util.ArrayDeque;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of one stream whose requests have not all been taken. It tells a burst from an overload: a burst ends, but
+ * in an overload more keeps coming while the oldest still wait. Once it holds a second of arrivals, all but the newest are
+ * excess, and it stays that short until the overload is over. See journal/overload.md.
+ */
+final class Backlog {
+    private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long OVERLOADED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int LARGE_BYTES = 512 << 10;
+    private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
+    /** @param pinned the history that its requests are for */
+    record Message(Envelope requests, @Nullable UUID pinned, long arrivalNanos, int charge) {}
+
+    private final ArrayDeque<Message> messages = new ArrayDeque<>(4);
+    private final Budget.Share room;
+    private boolean full;
+    private boolean overloaded;
+    private long lastExcessNanos;
+
+    Backlog(Budget.Share room) {
+        this.room = room;
+    }
+
+    void add(Envelope requests, int bytes, @Nullable UUID pinned, long nowNanos) {
+        // A stream may always have one message, so one that keeps up never touches the shared budget.
+        int charge = messages.isEmpty() ? 0 : bytes + MESSAGE_OVERHEAD_BYTES;
+        full = charge == 0 ? bytes > LARGE_BYTES : !room.tryHold(charge);
+        messages.add(new Message(requests, pinned, nowNanos, full ? 0 : charge));
+        if (overloaded && nowNanos - lastExcessNanos > BURST_NANOS) overloaded = false;
+    }
+
+    /** If not, flow control must hold the client back. */
+    boolean hasRoom() {
+        return !full || isEmpty();
+    }
+
+    boolean isEmpty() {
+        return oldest() == null;
+    }
+
+    /** The oldest message that has a request left. */
+    @Nullable
+    Message oldest() {
+        while (messages.peek() instanceof Message first && !first.requests().hasNext()) drop();
+        return messages.peek();
+    }
+
+    /** Whether the next request of the oldest message is to be refused. */
+    boolean isExcess(Message oldest) {
+        long newestNanos = messages.getLast().arrivalNanos();
+        if (newestNanos - oldest.arrivalNanos() <= (overloaded ? OVERLOADED_NANOS : BURST_NANOS)) return false;
+        overloaded = true;
+        lastExcessNanos = newestNanos;
+        return true;
+    }
+
+    void clear() {
+        while (!messages.isEmpty()) drop();
+    }
+
+    private void drop() {
+        int charge = messages.remove().charge();
+        if (charge > 0) room.release(charge);
+    }
+}

@@ -1,0 +1,56 @@
+package io.kestrel.gateway.grpc;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Shares one event loop among the streams that have requests waiting. They take short turns, and the loop goes back to its
+ * sockets every few milliseconds. So however much is asked of it, answers keep leaving, and the excess gathers in each
+ * stream's {@link Backlog}, where its age is known, and not in the kernel.
+ */
+final class Rota {
+    /** Long enough that a pass over hundreds of sockets is a small part of the loop's time. */
+    private static final long SHIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final FastThreadLocal<Rota> OF_THIS_LOOP = new FastThreadLocal<>();
+
+    private final EventExecutor loop;
+    private final Queue<BooleanSupplier> line = new ArrayDeque<>();
+    private final Runnable shift = this::shift;
+    private boolean due;
+
+    private Rota(EventExecutor loop) {
+        this.loop = loop;
+    }
+
+    /** To be called on that loop. */
+    static Rota of(EventExecutor loop) {
+        if (!OF_THIS_LOOP.isSet()) OF_THIS_LOOP.set(new Rota(loop));
+        return OF_THIS_LOOP.get();
+    }
+
+    /** @param turn does a little work, and returns whether it wants another turn */
+    void join(BooleanSupplier turn) {
+        line.add(turn);
+        if (due) return;
+        due = true;
+        loop.execute(shift);
+    }
+
+    private void shift() {
+        long endNanos = System.nanoTime() + SHIFT_NANOS;
+        try {
+            while (System.nanoTime() - endNanos < 0 && line.poll() instanceof BooleanSupplier turn) {
+                if (turn.getAsBoolean()) line.add(turn);
+            }
+        } finally {
+            due = !line.isEmpty();
+            // Unlike a plain task, a scheduled one does not run until the loop has looked at its sockets.
+            if (due) loop.schedule(shift, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+}
