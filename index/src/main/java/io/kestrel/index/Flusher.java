@@ -22,6 +22,9 @@ final class Flusher {
     /** Each file that awaits compaction slows every look-up, so beyond this many the flushes give way. */
     private static final int MAX_UNCOMPACTED_FILES = 80;
 
+    /** Before it comes to that, compaction is allowed more of the disk. */
+    private static final int HURRY_FROM_FILES = 32;
+
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
     private static final int KEY_TIME_SAMPLE = 255;
 
@@ -68,6 +71,7 @@ final class Flusher {
     private void run() {
         var random = new SplittableRandom();
         while (!stopping && database.damage() == null) {
+            database.settings.hurryCompaction(database.uncompactedFiles() >= HURRY_FROM_FILES);
             if (memory.nextToFlush(files.seenTerms.isLoading() ? LOADING_WAIT : IDLE_WAIT) == null) {
                 loadSeenTerms(TERMS_PER_LOAD);
                 continue;
@@ -97,7 +101,7 @@ final class Flusher {
             FrozenPart frozen = memory.nextToFlush(Duration.ZERO);
             if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
             if (!tookEffectEarlier(frozen)) {
-                List<String> written = writer.write(frozen, random);
+                List<String> written = writer.write(frozen, random, memory.partsToFlush() > 1);
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }

@@ -9,7 +9,8 @@ import java.time.Duration;
  * @param cacheBytes native memory for the files' blocks, filters and block indexes
  * @param flushAge the longest that an event waits before it is written to a file
  * @param threads how many threads may write files, and how many may compact them
- * @param compactionBytesPerSecond the cap on compaction's writes, which share a disk with the log
+ * @param compactionBytesPerSecond the cap on compaction's writes, which share a disk with the log; four times
+ *     that while compaction is far behind
  * @param blockPostings the size of the blocks that a long posting list is cut into
  */
 public record IndexOptions(

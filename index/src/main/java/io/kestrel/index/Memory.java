@@ -92,8 +92,13 @@ final class Memory {
 
     /** Whether {@link #add} would return without waiting. */
     boolean hasRoom() {
+        return partsToFlush() < MAX_UNFLUSHED_PARTS;
+    }
+
+    /** How many frozen parts are not in the files. */
+    int partsToFlush() {
         Layers now = layers;
-        return now.parts().size() - 1 - now.partAt(now.flushedThrough() + 1) < MAX_UNFLUSHED_PARTS;
+        return now.parts().size() - 1 - now.partAt(now.flushedThrough() + 1);
     }
 
     private boolean isActiveEmpty() {

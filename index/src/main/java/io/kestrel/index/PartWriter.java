@@ -2,6 +2,7 @@ package io.kestrel.index;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -10,11 +11,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Writes a frozen part as sorted files, ready to be ingested together. */
 final class PartWriter implements AutoCloseable {
+    /** In a hurry, this many times as many threads read tails as write files. */
+    private static final int READERS_PER_THREAD = 4;
+
     private final Database database;
     private final IndexFiles files;
     private final TypeCodes typeCodes;
@@ -34,24 +39,27 @@ final class PartWriter implements AutoCloseable {
         this.termsPerSlice = 1 + options.partBytes() / 256;
         this.helpers = options.threads() == 1
                 ? null
-                : Executors.newFixedThreadPool(
-                        options.threads(),
+                : Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("index-flush-", 1).daemon().factory());
     }
 
     /**
      * Returns the files' paths. Every earlier part must have been ingested, since tails are read from the files.
      *
+     * @param hurry whether other parts are waiting for this one
      * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
      */
-    List<String> write(FrozenPart frozen, RandomGenerator random) throws RocksDBException {
+    List<String> write(FrozenPart frozen, RandomGenerator random, boolean hurry) throws RocksDBException {
         MemoryPart part = frozen.part();
         Path folder = IndexFolder.emptyStaging(database.folder);
-        var sealing = inBackground(() -> Sealing.of(part, files, blockPostings, random));
+        var sealings = startSealing(part, random, hurry ? READERS_PER_THREAD * threads : 1);
         List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
         try {
             tasks.add(inBackground(() -> writeKeys(part, folder)));
-            var postings = new PostingFiles(frozen, part.terms.sorted(), result(sealing), typeCodes);
+            int[] order = part.terms.sorted();
+            Sealing sealing = Sealing.empty();
+            for (var share : sealings) sealing.addAll(result(share));
+            var postings = new PostingFiles(frozen, order, sealing, typeCodes);
             int slices = Math.clamp(1 + part.terms.size() / termsPerSlice, 1, threads);
             for (int slice = 1; slice < slices; slice++) {
                 int number = slice;
@@ -63,8 +71,17 @@ final class PartWriter implements AutoCloseable {
         } finally {
             // Nothing may still be running when the caller tries again or closes the database.
             for (var task : tasks) task.exceptionally(_ -> List.of()).join();
-            sealing.exceptionally(_ -> null).join();
+            for (var share : sealings) share.exceptionally(_ -> null).join();
         }
+    }
+
+    private List<CompletableFuture<Sealing>> startSealing(MemoryPart part, RandomGenerator random, int shares) {
+        int[] elected = Sealing.elect(part, blockPostings, random);
+        return IntStream.range(0, shares)
+                .mapToObj(share -> Arrays.copyOfRange(
+                        elected, elected.length * share / shares, elected.length * (share + 1) / shares))
+                .map(terms -> inBackground(() -> Sealing.of(part, terms, files, blockPostings)))
+                .toList();
     }
 
     private List<String> writeSlice(PostingFiles postings, int slice, int slices, Path folder) throws RocksDBException {

@@ -25,12 +25,15 @@ final class RocksSettings implements AutoCloseable {
     private static final long WRITE_BACK_BYTES = MIB / 2;
 
     private static final long RATE_REFILL_MICROS = 10_000;
+    private static final int HURRY_FACTOR = 4;
     /** Each file of a flush counts as a run, though a look-up asks only one of them. */
     private static final int MAX_SORTED_RUNS = 20;
     /** A run can be cut into several files only if it has a level to itself. */
     private static final int LEVELS = 24;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+    private final RateLimiter compactionRate;
+    private final long compactionBytesPerSecond;
 
     final Options database;
     final EnvOptions newFiles;
@@ -40,6 +43,8 @@ final class RocksSettings implements AutoCloseable {
 
     RocksSettings(IndexOptions options) {
         NativeLibrary.load();
+        compactionBytesPerSecond = options.compactionBytesPerSecond();
+        compactionRate = own(new RateLimiter(compactionBytesPerSecond, RATE_REFILL_MICROS));
         database = own(new Options())
                 .setCreateIfMissing(true)
                 .setMergeOperator(own(new StringAppendOperator("")))
@@ -54,7 +59,7 @@ final class RocksSettings implements AutoCloseable {
                 // One job is set aside for memtables. Of the rest, a merge that takes hours must leave one for new
                 // files.
                 .setMaxBackgroundJobs(1 + Math.max(2, options.threads()))
-                .setRateLimiter(own(new RateLimiter(options.compactionBytesPerSecond(), RATE_REFILL_MICROS)))
+                .setRateLimiter(compactionRate)
                 .setBytesPerSync(WRITE_BACK_BYTES)
                 // A start opens only some of the files, however many there are.
                 .setMaxOpenFiles(2048)
@@ -72,6 +77,11 @@ final class RocksSettings implements AutoCloseable {
         ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
         reads = own(new ReadOptions());
         scans = own(new ReadOptions()).setFillCache(false);
+    }
+
+    /** The usual cap suits the rate of appends. A node that catches up or rebuilds indexes several times as fast. */
+    void hurryCompaction(boolean hurry) {
+        compactionRate.setBytesPerSecond((hurry ? HURRY_FACTOR : 1) * compactionBytesPerSecond);
     }
 
     private CompactionOptionsUniversal tiering() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Keeps tails short. A flush adds to most tails blindly; for a few it reads the tail, cuts full blocks off its front,
@@ -19,12 +20,24 @@ import java.util.random.RandomGenerator;
  * @param tails by term number: the tails that replace the stored ones
  */
 record Sealing(NavigableMap<byte[], byte[]> blocks, Map<Integer, byte[]> tails) {
-    static Sealing of(MemoryPart part, IndexFiles files, int blockPostings, RandomGenerator random) {
-        var sealing = new Sealing(new TreeMap<>(Arrays::compareUnsigned), new HashMap<>());
+    static Sealing empty() {
+        return new Sealing(new TreeMap<>(Arrays::compareUnsigned), new HashMap<>());
+    }
+
+    /** The numbers of the elected terms. */
+    static int[] elect(MemoryPart part, int blockPostings, RandomGenerator random) {
+        return IntStream.range(0, part.terms.size())
+                .filter(number -> random.nextInt(blockPostings)
+                        < part.run(number, Long.MAX_VALUE).size())
+                .toArray();
+    }
+
+    /** Reads the tails of these terms, so on a long log it mostly waits for the disk. */
+    static Sealing of(MemoryPart part, int[] elected, IndexFiles files, int blockPostings) {
+        Sealing sealing = empty();
         var out = new Varints.Writer();
-        for (int number = 0; number < part.terms.size(); number++) {
+        for (int number : elected) {
             Run run = part.run(number, Long.MAX_VALUE);
-            if (random.nextInt(blockPostings) >= run.size()) continue;
             byte[] term = part.terms.name(number);
             PostingBlock stored = files.readTail(term);
             if (stored.size() + run.size() <= blockPostings) continue;
@@ -35,5 +48,11 @@ record Sealing(NavigableMap<byte[], byte[]> blocks, Map<Integer, byte[]> tails) 
             sealing.tails.put(number, tail.encode(out));
         }
         return sealing;
+    }
+
+    /** Takes in the sealing of other terms. */
+    void addAll(Sealing other) {
+        blocks.putAll(other.blocks);
+        tails.putAll(other.tails);
     }
 }

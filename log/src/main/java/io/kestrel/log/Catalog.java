@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** What the log's writer, readers and repairs share: which segments there are, and where the log ends. */
 final class Catalog {
     private static final int RECENT_TABLES = 2;
+    /** Events that are older than this when they are written come from catching up. */
+    private static final long NEWS_MILLIS = 60_000;
 
     /** A segment and the one after it, which says where it ends; the tail has none. */
     record Span(Segment segment, @Nullable Segment next) {}
@@ -34,6 +36,7 @@ final class Catalog {
     private volatile List<SegmentTable> recent = List.of();
     private volatile Fingerprint tip;
     private final Queue<Segment> unsyncedSidecars = new ConcurrentLinkedQueue<>();
+    private final Queue<Segment> notWorthCaching = new ConcurrentLinkedQueue<>();
     private final AtomicLong truncations = new AtomicLong();
 
     Catalog(Path directory, int openFiles, List<Segment> segments, SegmentTable tail, Fingerprint tip) {
@@ -114,9 +117,16 @@ final class Catalog {
     }
 
     synchronized void startTail(Segment segment) {
+        if (recent.size() == RECENT_TABLES && tip.chain().timestampMillis() < System.currentTimeMillis() - NEWS_MILLIS)
+            notWorthCaching.add(recent.getLast().segment());
         remember(tail);
         tail = new SegmentTable(segment);
         insert(segment);
+    }
+
+    /** A node that catches up writes terabytes that nobody is about to read. They would push its index out of memory. */
+    void uncacheOldSegments() {
+        while (notWorthCaching.poll() instanceof Segment segment) PageCache.forget(segment.file(directory));
     }
 
     synchronized void insert(Segment segment) {

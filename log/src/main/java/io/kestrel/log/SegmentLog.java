@@ -195,6 +195,7 @@ public final class SegmentLog implements AutoCloseable {
             room.check();
             mark.settle();
             catalog.syncSidecars();
+            catalog.uncacheOldSegments();
         } catch (IOException e) {
             writer.refuseFurtherWrites(e);
             backgroundFailure.complete(new UncheckedIOException("cannot write the log in " + catalog.directory, e));

@@ -2,18 +2,22 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** On a real disk, with segments large enough for direct I/O. */
@@ -69,6 +73,23 @@ class ReadingInOrderTest {
             assertThatThrownBy(() -> written.forEach(
                             entry -> assertThat(log.entry(entry.index())).isEqualTo(entry)))
                     .isInstanceOf(DamagedLogException.class);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void oldEventsThatAreWrittenInCatchingUpDoNotStayInThePageCache() throws IOException {
+        assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs", "btrfs");
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            grow(log, 1);
+
+            log.keepUp();
+
+            try (var file = FileChannel.open(new Segment(1, 1).file(directory))) {
+                assertThat(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size())
+                                .isLoaded())
+                        .isFalse();
+            }
         }
     }
 

@@ -29,7 +29,9 @@ record Frame(Type type, int service, long call, byte[] payload) {
         /** No handler saw the request. */
         REFUSED,
         /** The handler failed, perhaps after acting. */
-        FAILED
+        FAILED,
+        /** Any of the others, {@linkplain Packing compressed}. */
+        PACKED
     }
 
     static Frame explaining(Type type, long call, String reason) {
@@ -80,7 +82,7 @@ record Frame(Type type, int service, long call, byte[] payload) {
         return bytes;
     }
 
-    private static int checksum(byte[] bytes, int length) {
+    static int checksum(byte[] bytes, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, 0, length);
         return (int) crc.getValue();

@@ -59,7 +59,7 @@ final class Link {
         InputStream in = new BufferedInputStream(wire.getInputStream(), BUFFER_BYTES);
         Runnable heard = () -> silentTicks.lazySet(0);
         while (true) {
-            Frame frame = Frame.readFrom(in, PeerNetwork.MAX_MESSAGE_BYTES, heard);
+            Frame frame = Packing.unpack(Frame.readFrom(in, PeerNetwork.MAX_MESSAGE_BYTES, heard));
             if (frame.type() == Frame.Type.PING) continue;
             receiving = true;
             receiver.receive(frame);
@@ -70,8 +70,9 @@ final class Link {
     private void write() {
         try {
             OutputStream out = new BufferedOutputStream(wire.getOutputStream(), BUFFER_BYTES);
+            boolean packs = sockets.crossesNetwork(socket);
             for (Frame frame; (frame = outbox.take(true)) != null; out.flush()) {
-                do frame.writeTo(out);
+                do (packs ? Packing.pack(frame) : frame).writeTo(out);
                 while ((frame = outbox.take(false)) != null);
                 idleTicks.lazySet(0);
             }

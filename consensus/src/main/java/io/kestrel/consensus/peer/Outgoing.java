@@ -76,7 +76,7 @@ final class Outgoing {
                         frame.call(),
                         new String(frame.payload(), StandardCharsets.UTF_8),
                         frame.type() == Frame.Type.FAILED);
-            case HELLO, PING, REQUEST -> throw new ProtocolException("unexpected " + frame.type());
+            case HELLO, PING, REQUEST, PACKED -> throw new ProtocolException("unexpected " + frame.type());
         }
     }
 

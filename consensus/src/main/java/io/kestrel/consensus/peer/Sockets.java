@@ -30,6 +30,11 @@ public interface Sockets {
         return connected;
     }
 
+    /** Within one machine, sending bytes costs less than compressing them. */
+    default boolean crossesNetwork(Socket connected) {
+        return !connected.getInetAddress().isLoopbackAddress();
+    }
+
     /** Parses {@code host:port}, and looks the host up. */
     static InetSocketAddress resolve(String address) {
         int colon = address.lastIndexOf(':');
