@@ -110,6 +110,11 @@ public final class EventIndex implements AutoCloseable {
         return memory.hasRoom();
     }
 
+    /** Blocks until the index has done the upkeep that it would do, more slowly, in its next quiet hours. */
+    public void settle() {
+        flusher.settle();
+    }
+
     /** The index as of its present head. */
     public IndexView view() {
         return new View(memory.head().position(), originPosition, memory, files, typeCodes);

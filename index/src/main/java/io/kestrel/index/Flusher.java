@@ -5,15 +5,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves frozen parts into the files, oldest first, each in one atomic step with its checkpoint. */
+/** Moves frozen parts into the files, oldest first, each in one atomic step with its checkpoint. In between, it sweeps. */
 final class Flusher {
     private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
     private static final Duration IDLE_WAIT = Duration.ofMillis(250);
@@ -31,10 +33,16 @@ final class Flusher {
     private static final int TERMS_PER_LOAD = 4096;
     private static final Duration LOADING_WAIT = Duration.ofMillis(20);
 
+    /** A sweep holds up flushes for this long at a time, and rests for longer, since it takes a core and the disk. */
+    private static final Duration SWEEP_STEP = Duration.ofMillis(400);
+
+    private static final int SWEEP_REST_FACTOR = 3;
+
     private final Database database;
     private final IndexFiles files;
     private final Memory memory;
     private final PartWriter writer;
+    private final Sweeper sweeper;
     private final int horizonKeys;
     private final long originPosition;
     private final LongSupplier logDurableThrough;
@@ -44,6 +52,9 @@ final class Flusher {
     private boolean ingestInDoubt;
     private boolean failing;
     private long horizonMillis;
+    private long nextSweepNanos = System.nanoTime();
+    private volatile boolean settling;
+    private volatile long settledThrough = -1;
     private volatile boolean stopping;
 
     Flusher(
@@ -59,6 +70,7 @@ final class Flusher {
         this.files = files;
         this.memory = memory;
         this.writer = writer;
+        this.sweeper = new Sweeper(database, files, options, originPosition);
         this.horizonKeys = options.horizonKeys();
         this.logDurableThrough = logDurableThrough;
         this.horizonMillis = memory.layers().keyHorizon().fromMillis();
@@ -74,6 +86,7 @@ final class Flusher {
             database.settings.hurryCompaction(database.uncompactedFiles() >= HURRY_FROM_FILES);
             if (memory.nextToFlush(files.seenTerms.isLoading() ? LOADING_WAIT : IDLE_WAIT) == null) {
                 loadSeenTerms(TERMS_PER_LOAD);
+                sweepIfDue();
                 continue;
             }
             giveWayToCompaction();
@@ -97,10 +110,10 @@ final class Flusher {
 
     /** The simulation passes an ingestion that fails, before or after it takes effect. */
     boolean flushOne(RandomGenerator random, Consumer<List<String>> ingestion) {
-        try {
+        return save(() -> {
             FrozenPart frozen = memory.nextToFlush(Duration.ZERO);
             if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
-            if (!tookEffectEarlier(frozen)) {
+            if (!ingestInDoubt || reopen(frozen) != frozen.head().position()) {
                 List<String> written = writer.write(frozen, random, memory.partsToFlush() > 1);
                 ingestInDoubt = true;
                 ingestion.accept(written);
@@ -108,6 +121,53 @@ final class Flusher {
             files.seenTerms.addAll(frozen.part().terms);
             memory.flushed(horizonAfter(frozen.part()));
             ingestInDoubt = false;
+            return true;
+        });
+    }
+
+    private void sweepIfDue() {
+        long start = System.nanoTime();
+        long flushedThrough = memory.layers().flushedThrough();
+        if (!sweeper.isDue(flushedThrough)) settledThrough = flushedThrough;
+        else if (!stopping && (settling || start - nextSweepNanos >= 0)) {
+            sweepSome(() -> !stopping && System.nanoTime() - start < SWEEP_STEP.toNanos(), database::ingest);
+            long end = System.nanoTime();
+            nextSweepNanos = end + SWEEP_REST_FACTOR * (end - start);
+        }
+    }
+
+    /** One step of a sweep, whether or not one is due. */
+    void sweepSome(BooleanSupplier goOn, Consumer<List<String>> ingestion) {
+        // The failed flush settles its own doubt first.
+        if (ingestInDoubt && memory.partsToFlush() > 0) return;
+        save(() -> {
+            if (ingestInDoubt) reopen(null);
+            Sweeper.Step step = sweeper.write(memory.layers().flushedThrough(), goOn);
+            // A step changes no answer, so it does not matter whether one that failed took effect.
+            ingestInDoubt = true;
+            if (!step.files().isEmpty()) ingestion.accept(step.files());
+            ingestInDoubt = false;
+            sweeper.ingested(step);
+            return true;
+        });
+    }
+
+    /** Blocks until the frozen parts are in the files and no sweep is due. Sweeps take no rests meanwhile. */
+    void settle() {
+        settling = true;
+        while (thread.isAlive()
+                && (memory.partsToFlush() > 0
+                        || settledThrough != memory.layers().flushedThrough())) pause(SHORT_WAIT);
+        settling = false;
+    }
+
+    private interface Saving {
+        boolean run() throws RocksDBException;
+    }
+
+    private boolean save(Saving saving) {
+        try {
+            if (!saving.run()) return false;
             if (failing) LOG.info("The index in {} is being saved again.", database.folder);
             failing = false;
             return true;
@@ -125,18 +185,21 @@ final class Flusher {
         return false;
     }
 
-    /** Adding to a tail twice would count its events twice, so after a failure we ask the files before trying again. */
-    private boolean tookEffectEarlier(FrozenPart frozen) {
-        if (!ingestInDoubt) return false;
+    /**
+     * Adding to a tail twice would count its events twice, so after a failure we ask the files where they end before trying
+     * again. That is where they ended before, or else at the end of {@code next}.
+     */
+    private long reopen(@Nullable FrozenPart next) {
         return database.reopen(rocks -> {
             byte[] stored = rocks.get(Checkpoint.KEY);
             long reached = stored == null
                     ? originPosition
                     : Checkpoint.decode(stored).head().position();
-            if (reached != frozen.part().after && reached != frozen.head().position()) {
+            if (reached != memory.layers().flushedThrough()
+                    && (next == null || reached != next.head().position())) {
                 throw new DamagedIndexException("the index's files have gone back to position " + reached);
             }
-            return reached == frozen.head().position();
+            return reached;
         });
     }
 

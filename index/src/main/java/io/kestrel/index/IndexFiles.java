@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksIterator;
@@ -122,6 +123,29 @@ final class IndexFiles {
                 return names;
             }
         });
+    }
+
+    /** Shows stored tails in order until the visitor says no. Returns the next term, or no bytes if there is none. */
+    byte[] scanTails(byte[] first, BiPredicate<byte[], byte[]> visitor) {
+        return database.call(rocks -> {
+            try (RocksIterator terms = rocks.newIterator(database.settings.scans)) {
+                boolean wanted = true;
+                for (terms.seek(first); terms.isValid(); terms.next()) {
+                    byte[] name = terms.key();
+                    if (name[0] > Name.TYPE) break;
+                    if (!wanted) return name;
+                    wanted = visitor.test(name, terms.value());
+                }
+                terms.status();
+                return ABSENT;
+            }
+        });
+    }
+
+    @Nullable
+    SweepMark sweepMark() {
+        byte[] value = read(SweepMark.KEY);
+        return value.length == 0 ? null : SweepMark.decode(value);
     }
 
     /** Looks at what the files hold now of the keys made at or after a time. */

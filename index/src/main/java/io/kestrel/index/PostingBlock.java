@@ -94,6 +94,15 @@ final class PostingBlock implements Run {
         return new PostingBlock(blockAfter, before, Arrays.copyOfRange(all, from, total), total - from, false);
     }
 
+    /** Seals all of this tail but its last few postings as one block, and returns the new tail. */
+    PostingBlock keepingLast(int kept, Consumer<PostingBlock> sealedBlock) {
+        int cut = size - kept;
+        var block = new PostingBlock(after, earlier, Arrays.copyOf(postings, cut), cut, true);
+        sealedBlock.accept(block);
+        return new PostingBlock(
+                block.through(), block.talliesThroughEnd(), Arrays.copyOfRange(postings, cut, size), kept, false);
+    }
+
     private long[] talliesThroughEnd() {
         long[] tallies = earlier.clone();
         for (int i = 0; i < size; i++) {

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Interleaves adding, syncing the log, flushing, failing to flush, crashing and asking, all chosen by one seed and on one
+ * Interleaves adding, syncing the log, flushing, failing to flush, sweeping, crashing and asking, all chosen by one seed and on one
  * thread. Replay a failure with {@code -Dkestrel.seed=N}; run more with {@code -Dkestrel.seeds=N}.
  */
 class HandOverSimulationTest {
@@ -102,6 +102,7 @@ class HandOverSimulationTest {
             else if (choice < 98) crash();
             else views.add(index.view());
             if (random.nextInt(3) == 0) index.flusher().loadSeenTerms(1 << random.nextInt(11));
+            if (random.nextInt(8) == 0) sweep();
 
             traffic.interrogate(index.view(), history);
             if (!views.isEmpty()) traffic.interrogate(views.get(random.nextInt(views.size())), history);
@@ -116,6 +117,15 @@ class HandOverSimulationTest {
             index.flusher().flushOne(random);
             assertThat(index.damage()).isNull();
             assertThat(index.flushedThrough()).isLessThanOrEqualTo(durableThrough);
+        }
+
+        private void sweep() {
+            int terms = 1 << random.nextInt(11);
+            index.flusher().sweepSome(() -> random.nextInt(terms) > 0, files -> {
+                if (random.nextInt(8) > 0) index.database().ingest(files);
+                if (random.nextInt(4) == 0) throw new UncheckedIOException(new IOException("simulated"));
+            });
+            assertThat(index.damage()).isNull();
         }
 
         private void failToFlush() throws IOException {

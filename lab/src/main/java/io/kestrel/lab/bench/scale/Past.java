@@ -100,6 +100,8 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
                 tenthsDone = 10 * head / events;
             }
             indexed.join();
+            // A real past has had quiet moments.
+            index.settle();
             return log.head().position();
         }
     }
