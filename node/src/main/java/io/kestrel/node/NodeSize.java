@@ -41,7 +41,8 @@ public record NodeSize(
         CommitTuning commit = new CommitTuning(
                 WindowSize.of(Math.clamp(heapBytes >> 11, 1 << 14, 1 << 18)),
                 Math.min(heapBytes / 16, 48L * MIB),
-                2 * MIB,
+                // A batch is the least that can be sent to a follower.
+                Math.clamp(heapBytes >> 9, 64 << 10, 2 * MIB),
                 8,
                 Duration.ofMillis(1),
                 Math.clamp(heapBytes >> 13, 4096, 200_000));

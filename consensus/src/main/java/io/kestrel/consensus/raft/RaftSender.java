@@ -38,6 +38,8 @@ final class RaftSender {
     /** A follower that is this many entries behind the commits is catching up. */
     private static final int FAR_BEHIND = 1024;
 
+    final SendWindow window = new SendWindow();
+
     private final CatchUpPace pace = new CatchUpPace(System.nanoTime());
     private final Raft raft;
     private final PeerNetwork network;
@@ -57,7 +59,12 @@ final class RaftSender {
             case AppendEntriesRequest append when !isReadable(append) -> fail(callback, "the log is damaged here");
             // A probe has empty data and a heartbeat has none. Probes must stay in line with entries.
             case AppendEntriesRequest append
-            when append.hasData() || append.getEntriesCount() > 0 -> sendEntries(peer, append, timeout, callback);
+            when append.hasData() || append.getEntriesCount() > 0 ->
+                sendEntries(
+                        peer,
+                        append,
+                        timeout,
+                        window.holding(append.getTerm(), append.getData().size(), callback));
             case AppendEntriesRequest _ ->
                 sendControl(peer, Services.HEARTBEAT, request, AppendEntriesResponse.parser(), timeout, callback);
             // Elections begin with a canvass of our own, so JRaft's pre-votes always lose.

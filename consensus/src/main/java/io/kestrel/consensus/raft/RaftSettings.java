@@ -43,7 +43,8 @@ record RaftSettings(LogAdapter log, VoteAdapter votes, Checkpoint checkpoint, Ru
         options.setRpcProcessorThreadPoolSize(3);
         options.setAppendEntriesExecutors(UNUSED_EXECUTORS);
         options.setRpcDefaultTimeout(Math.max(10_000, timeoutMillis));
-        RaftOptions raft = options.getRaftOptions();
+        RaftOptions raft = sender.window;
+        options.setRaftOptions(raft);
         raft.setMaxElectionDelayMs(timeoutMillis);
         raft.setElectionHeartbeatFactor(Math.max(10, timeoutMillis / HEARTBEAT_MILLIS));
         // A follower that catches up keeps all its messages in flight on the leader's heap, twice over.

@@ -62,7 +62,9 @@ public final class Encoder {
 
     private ByteBuffer room(int bytes) {
         if (buffer.remaining() < bytes) {
-            buffer = ByteBuffer.allocate(2 * buffer.capacity() + bytes).put(buffer.flip());
+            // With some to spare, or the few fields that follow a large one would double it.
+            buffer = ByteBuffer.allocate(2 * buffer.capacity() + bytes + bytes / 64)
+                    .put(buffer.flip());
         }
         return buffer;
     }

@@ -4,6 +4,7 @@ import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.model.Matches;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.node.Heap;
 import io.kestrel.node.Subscription;
 import java.util.List;
 import java.util.Set;
@@ -20,8 +21,8 @@ import java.util.function.Supplier;
  * Once others have to wait, the one that has sat longest is cut off, and can resume where it was.
  */
 final class PagePool {
-    /** The store ends a page at 2 MiB, with one event of up to a megabyte beyond that. */
-    private static final int LARGEST_PAGE_KIB = 3300;
+    /** The store ends a page at its size, with one event of up to a megabyte beyond that. */
+    private static final int LARGEST_PAGE_KIB = (Heap.PAGE_BYTES >> 10) + 1250;
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
     private static final long PATIENCE_MILLIS = 50;

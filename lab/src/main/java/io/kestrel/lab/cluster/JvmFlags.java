@@ -73,8 +73,8 @@ public final class JvmFlags {
         List<String> flags = new ArrayList<>(required());
         flags.addAll(List.of(
                 // A heap that grows, or a small metaspace, costs a full collection at each step.
-                "-Xms68m",
-                "-Xmx68m",
+                "-Xms64m",
+                "-Xmx64m",
                 "-Xmn12m",
                 "-XX:MetaspaceSize=64m",
                 "-XX:TrimNativeHeapInterval=5000",
@@ -82,6 +82,8 @@ public final class JvmFlags {
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=2",
+                // Otherwise each thread keeps a native buffer as large as the largest batch that it has read.
+                "-Djdk.nio.maxCachedBufferSize=131072",
                 // Netty would otherwise take memory 4 MiB at a time for each of its threads.
                 "-Dio.netty.allocator.maxOrder=5",
                 "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=5"));

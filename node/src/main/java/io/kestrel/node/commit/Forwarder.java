@@ -9,6 +9,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.Caller;
+import io.kestrel.node.Heap;
 import io.kestrel.node.PeerServices;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
@@ -72,9 +73,12 @@ final class Forwarder {
             ByteBuffer in = ByteBuffer.wrap(request);
             Caller caller = Caller.within(in.getLong(), Duration.ofNanos(in.getLong()));
             try {
-                return appendHere
-                        .apply(FromWire.group(Wire.Group.parseFrom(in)), caller)
-                        .thenApply(answers -> ToWire.groupResult(answers).toByteArray());
+                Group group = FromWire.group(Wire.Group.parseFrom(in));
+                CompletableFuture<List<AppendResult>> answered = Heap.hasRoomFor(request.length - HEADER_BYTES)
+                        ? appendHere.apply(group, caller)
+                        : CompletableFuture.completedFuture(
+                                group.answerAll(Heap.tooSmall().asRefusal()));
+                return answered.thenApply(answers -> ToWire.groupResult(answers).toByteArray());
             } catch (InvalidProtocolBufferException malformed) {
                 return CompletableFuture.failedFuture(malformed);
             }

@@ -6,6 +6,7 @@ import io.kestrel.index.TimeLimit;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
+import io.kestrel.node.Heap;
 import io.kestrel.node.Snapshot;
 import io.kestrel.node.Subscription;
 import io.kestrel.node.state.AppliedLog;
@@ -15,9 +16,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures failures) implements Snapshot {
-    /** A reader gets one page for each turn of a busy event loop, and must still outrun 80 MB of events a second. */
-    private static final int PAGE_BYTES = 2 << 20;
-
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     @Override
@@ -51,6 +49,6 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
     }
 
     private PageReader reader() {
-        return new PageReader(view, applied, PAGE_BYTES);
+        return new PageReader(view, applied, Heap.PAGE_BYTES);
     }
 }

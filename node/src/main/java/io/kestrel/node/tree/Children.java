@@ -16,6 +16,9 @@ final class Children {
         final Member member;
         volatile Branch branch = new Branch(1, List.of(), null);
         long heardNanos;
+        /** The size of its last answer, which may be on this node's heap until it asks again. */
+        int underWayBytes;
+
         Feeder.@Nullable Call held;
 
         @Nullable
@@ -41,11 +44,18 @@ final class Children {
         if (rank == children.size()) children.add(new Child(member));
         Child child = children.get(rank);
         child.heardNanos = nowNanos;
+        child.underWayBytes = 0;
         return child;
     }
 
     void dropSilent(long nowNanos) {
         children.removeIf(child -> child.held == null && nowNanos - child.heardNanos > LEASE_NANOS);
+    }
+
+    long underWayBytes() {
+        long bytes = 0;
+        for (Child child : children) bytes += child.underWayBytes;
+        return bytes;
     }
 
     List<Child> all() {

@@ -1,13 +1,12 @@
 package io.kestrel.node.tree;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.DamagedLogException;
 import io.kestrel.log.Fingerprint;
 import io.kestrel.log.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.node.PeerServices;
+import io.kestrel.node.Heap;
 import io.kestrel.node.tree.Children.Child;
 import io.kestrel.node.tree.FeedAnswer.Verdict;
 import io.kestrel.node.work.Loop;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers read replicas: gives them places, and the committed entries that follow their own. */
 final class Feeder implements AutoCloseable {
-    private static final int ANSWER_BYTES = 1 << 20;
+    private static final int ANSWER_BYTES = Heap.PAGE_BYTES / 2;
     private static final int MOST_QUEUED = 1024;
     private static final long OUTLOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -41,6 +40,7 @@ final class Feeder implements AutoCloseable {
     private final Consensus consensus;
     private final BooleanSupplier sound;
     private final BooleanSupplier ready;
+    private final long mostBytesUnderWay;
     private final Children children = new Children();
     private final BlockingQueue<Call> arrivals = new ArrayBlockingQueue<>(MOST_QUEUED);
     private final Loop loop;
@@ -53,6 +53,7 @@ final class Feeder implements AutoCloseable {
     /**
      * @param sound whether this node's log is known to be the cluster's
      * @param ready whether it also answers clients
+     * @param mostBytesUnderWay each child gets a copy of an entry, so beyond this they take turns
      */
     Feeder(
             Member self,
@@ -61,6 +62,7 @@ final class Feeder implements AutoCloseable {
             Consensus consensus,
             BooleanSupplier sound,
             BooleanSupplier ready,
+            long mostBytesUnderWay,
             Consumer<Throwable> onFatal) {
         this.self = self;
         this.options = options;
@@ -68,17 +70,19 @@ final class Feeder implements AutoCloseable {
         this.consensus = consensus;
         this.sound = sound;
         this.ready = ready;
+        this.mostBytesUnderWay = mostBytesUnderWay;
         this.loop = new Loop("feeder", this::turn, onFatal);
     }
 
-    void serveOn(PeerNetwork network) {
+    void start() {
         loop.start();
-        network.serve(PeerServices.FEED, bytes -> {
-            Call call = new Call(FeedRequest.decode(bytes), new CompletableFuture<>());
-            if (!arrivals.offer(call)) return CompletableFuture.failedFuture(Unavailable.overloaded());
-            loop.wake();
-            return call.answer;
-        });
+    }
+
+    CompletableFuture<byte[]> answer(FeedRequest request) {
+        Call call = new Call(request, new CompletableFuture<>());
+        if (!arrivals.offer(call)) return CompletableFuture.failedFuture(Unavailable.overloaded());
+        loop.wake();
+        return call.answer;
     }
 
     /** There are new entries through this index, or there is other news. */
@@ -178,10 +182,11 @@ final class Feeder implements AutoCloseable {
         long stalenessMillis = supply.stalenessMillis();
         Fingerprint tip = supply.tip();
         Fingerprint last = call.request.last();
-        if (tip.index() <= last.index() && child.told == outlook) return;
+        boolean entriesAreDue = tip.index() > last.index() && children.underWayBytes() < mostBytesUnderWay;
+        if (!entriesAreDue && child.told == outlook) return;
         Verdict verdict = sound.getAsBoolean() ? compare(last) : Verdict.UNFIT;
         List<LogEntry> entries = new ArrayList<>();
-        if (verdict == Verdict.SAME) {
+        if (verdict == Verdict.SAME && entriesAreDue) {
             for (long index = last.index() + 1, bytes = 0; index <= tip.index() && bytes < ANSWER_BYTES; index++) {
                 entries.add(supply.entry(index));
                 bytes += Fingerprint.BYTES + entries.getLast().payload().length;
@@ -192,8 +197,9 @@ final class Feeder implements AutoCloseable {
                 : supply.fingerprintAt(entries.getLast().index());
         Outlook news = child.told == outlook ? null : outlook;
         child.told = outlook;
-        call.answer.complete(
-                new FeedAnswer(verdict, self, tip, stalenessMillis, news, List.of(), entries, through).encode());
+        byte[] answer = new FeedAnswer(verdict, self, tip, stalenessMillis, news, List.of(), entries, through).encode();
+        child.underWayBytes = answer.length;
+        call.answer.complete(answer);
     }
 
     private Verdict compare(Fingerprint theirs) {

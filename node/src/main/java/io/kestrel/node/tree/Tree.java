@@ -4,6 +4,7 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.model.Member;
 import io.kestrel.node.NodeConfig;
+import io.kestrel.node.PeerServices;
 import io.kestrel.node.read.FreshHeads;
 import io.kestrel.node.state.LocalState;
 import java.util.Comparator;
@@ -40,10 +41,12 @@ public final class Tree implements AutoCloseable {
                 consensus,
                 () -> consensus.confirmed() && agreed.getAsBoolean(),
                 state.readiness()::isReady,
+                Runtime.getRuntime().maxMemory() / 16,
                 config.onFatal());
         if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
         if (supply instanceof VoterSupply root) root.serveCensus(feeder::branch);
-        feeder.serveOn(network);
+        feeder.start();
+        network.serve(PeerServices.FEED, request -> feeder.answer(FeedRequest.decode(request)));
     }
 
     public void onApplied(long index) {

@@ -1,0 +1,138 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.JvmFlags;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node that is sized to fit in 200 MiB may be slow, and may refuse. It must not run out of memory, which ends it. */
+class SmallNodeTest extends RealProcessTest {
+    private static final Query SALES = Query.tagged("show:1");
+
+    @Test
+    void aLeaderOutlastsARushFromFourHundredClientsWhoAllSubscribe() {
+        start(small(options(5)));
+        List<KestrelClient> servers = clients(400);
+        List<LongSupplier> followers = IntStream.range(0, servers.size())
+                .mapToObj(server -> follow(servers.get(server), Query.tagged("server:" + server)))
+                .toList();
+
+        int each = 100;
+        commitAll(
+                servers.size() * each,
+                servers,
+                order -> Append.of(Event.of("SeatSold", "seat:" + order, "server:" + order % servers.size())
+                        .withData(zeros(1_000))));
+
+        followers.forEach(seen -> await("a subscriber's events", () -> seen.getAsLong() == each));
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+    }
+
+    @Test
+    void aLeaderOutlastsTheLargestEventsWhileAFollowerFreezesAndCatchesUp() {
+        start(small(options(5)));
+        LocalNode frozen = cluster.followers().getFirst();
+
+        frozen.pause();
+        commitAll(80, clients(8), _ -> megabytes(1));
+        frozen.resume();
+
+        assertThat(salesAt(frozen)).isEqualTo(80);
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+    }
+
+    @Test
+    void anAppendThatWouldNotFitIsRefusedWithTheRemedy() {
+        start(small(options(3)));
+
+        for (LocalNode node : cluster.nodes()) {
+            for (int size : List.of(3, 7)) {
+                assertThat(at(node).handle().append(megabytes(size), PATIENCE).join())
+                        .isInstanceOfSatisfying(
+                                AppendResult.Refused.class,
+                                refused -> assertThat(refused.reason()).contains("-Xmx"));
+            }
+        }
+        committed(client().append(sale("A1", "ada")));
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+    }
+
+    @Test
+    void readReplicasHandOnTheLargestAppendsOfALargerVoter() {
+        // The voter feeds one replica, and that one the others.
+        start(options(1).replicas(3).customise(spec -> spec.plusArguments("--fan-out", "2")));
+
+        for (int i = 0; i < 6; i++) committed(at(cluster.leader()).settle(megabytes(7)));
+
+        for (LocalNode replica : cluster.replicas())
+            assertThat(salesAt(replica)).isEqualTo(42);
+    }
+
+    private static ClusterOptions small(ClusterOptions options) {
+        return options.customise(spec -> spec.withJvmFlags(JvmFlags.small()));
+    }
+
+    private boolean allAlive() {
+        return cluster.nodes().stream().allMatch(LocalNode::isAlive);
+    }
+
+    private List<KestrelClient> clients(int count) {
+        return IntStream.range(0, count).mapToObj(_ -> client()).toList();
+    }
+
+    /** Sends them all at once. */
+    private void commitAll(int count, List<KestrelClient> clients, IntFunction<Append> appends) {
+        List<CompletableFuture<AppendResult>> answers = IntStream.range(0, count)
+                .mapToObj(order -> clients.get(order % clients.size()).async().append(appends.apply(order)))
+                .toList();
+        for (CompletableFuture<AppendResult> answer : answers) {
+            if (!answer.isDone()) await("an answer", () -> answer.isDone() || !allAlive());
+            assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+            committed(answer.join());
+        }
+    }
+
+    private LongSupplier follow(KestrelClient client, Query query) {
+        var seen = new AtomicLong();
+        closedAfterwards(client.subscribe(query, Position.of(0)))
+                .forEach(delivery -> seen.addAndGet(delivery.events().size()));
+        return seen::get;
+    }
+
+    private long salesAt(LocalNode node) {
+        await(
+                node + " to catch up",
+                () -> !allAlive()
+                        || at(node).tryReadOnce(Selection.count(SALES), Consistency.FRESH)
+                                .isPresent());
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+        return at(node).read(Selection.count(SALES), Consistency.FRESH).first().count();
+    }
+
+    private static Append megabytes(int count) {
+        return Append.of(Collections.nCopies(count, Event.of("Poster", "show:1").withData(zeros(Limits.DATA_BYTES))));
+    }
+
+    private static Data zeros(int bytes) {
+        return Data.wrap(new byte[bytes]);
+    }
+}

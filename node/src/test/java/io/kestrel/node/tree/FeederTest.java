@@ -1,0 +1,112 @@
+package io.kestrel.node.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.Fingerprint;
+import io.kestrel.log.LogEntry;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class FeederTest {
+    private static final int ENTRY_BYTES = 100_000;
+
+    @AutoClose
+    private final Feeder feeder = new Feeder(
+            replica("parent"),
+            TreeOptions.VOTER,
+            new OneEntry(),
+            readReplica(),
+            () -> true,
+            () -> true,
+            ENTRY_BYTES,
+            failure -> {});
+
+    @Test
+    void childrenTakeTurnsWhenTheirCopiesWouldFillTheHeap() {
+        // Both ask before the feeder's first turn, so that no pause of this test can end a lease in between.
+        CompletableFuture<byte[]> ada = feeder.answer(request("ada", 0));
+        CompletableFuture<byte[]> bo = feeder.answer(request("bo", 0));
+        feeder.start();
+
+        assertThat(entriesIn(ada)).hasSize(1);
+        assertThat(entriesIn(bo)).isEmpty();
+
+        feeder.answer(request("ada", 1));
+        assertThat(entriesIn(feeder.answer(request("bo", 0)))).hasSize(1);
+    }
+
+    private static List<LogEntry> entriesIn(CompletableFuture<byte[]> answer) {
+        return FeedAnswer.decode(answer.orTimeout(1, TimeUnit.MINUTES).join()).entries();
+    }
+
+    private static FeedRequest request(String child, long lastIndex) {
+        return new FeedRequest(FeedRequest.Wish.ENTRIES, replica(child), at(lastIndex), null);
+    }
+
+    /** Its role is all that a feeder asks of it. */
+    private static Consensus readReplica() {
+        return (Consensus) Proxy.newProxyInstance(
+                Consensus.class.getClassLoader(),
+                new Class<?>[] {Consensus.class},
+                (_, _, _) -> NodeStatus.Role.REPLICA);
+    }
+
+    private static Fingerprint at(long index) {
+        return new Fingerprint(index, 1, ChainHead.EMPTY);
+    }
+
+    private static Member replica(String id) {
+        return new Member(id, id + ":1", id + ":2", id + ":3", false);
+    }
+
+    private static final class OneEntry implements Supply {
+        @Override
+        public Fingerprint tip() {
+            return at(1);
+        }
+
+        @Override
+        public Fingerprint fingerprintAt(long index) {
+            return at(index);
+        }
+
+        @Override
+        public LogEntry entry(long index) {
+            return new LogEntry(index, 1, LogEntry.Kind.NO_OP, new byte[ENTRY_BYTES]);
+        }
+
+        @Override
+        public long stalenessMillis() {
+            return 0;
+        }
+
+        @Override
+        public int depth() {
+            return 1;
+        }
+
+        @Override
+        public Branch fleet(Branch own) {
+            return own;
+        }
+
+        @Override
+        public Outlook outlook(Branch own) {
+            return new Outlook(new UUID(0, 1), 1, null, List.of(), List.of("n1", "parent"), own);
+        }
+
+        @Override
+        public long newsCount() {
+            return 0;
+        }
+    }
+}
