@@ -4,7 +4,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 
 - A client that knew only the first voter was stranded when that voter died just after two others had joined, because it asked for the members only every 10 s. Nodes now say on the stream when the members change. `MembershipTest.oneVoterGrowsToThreeAndThenOutlivesTheFirst`
 - A disk from an earlier cluster of the same name was rejected, but only after its log and index had been opened and written to. The other voters are now asked first. `StartupRefusalTest.theDiskOfAnEarlierClusterOfTheSameNameIsRejectedUntouched`
-- One flipped bit in a segment's offsets file made a read return an event that never committed: the offset landed on a valid event, with the same position, in a batch that had not chained. Offsets are now stored scrambled. `LogRepairTest.noFlippedBitOfASidecarLeadsToTheEventOfABatchThatDidNotChain`
+- One flipped bit in a segment's offsets file made a read return an event that never committed: the offset landed on a valid event, with the same position, in a batch that had not chained. The sidecar now holds each event's checksum too. `LogRepairTest.noFlippedBitOfASidecarLeadsToTheEventOfABatchThatDidNotChain`
 - Recovery rewrote the log's last write in place, in case its sync had failed; a second power loss could then tear acknowledged entries. It now goes through a redo note. `LogSimulationTest`
 - A repair killed before its sync left a segment that looked whole from the page cache, and was damaged again after a power loss. Repairs use the same redo note. `LogSimulationTest`
 - A damaged header just before a torn write made the log impossible to open, because it would have ended on an entry of unknown term. It is cut further back, and reports the loss. `LogSimulationTest`
@@ -33,3 +33,6 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A leader with slow links gave way only once, so if it was elected again it stayed for good; and where every link was slow, or every machine busy, each node caused one needless election. Followers now say whether a majority answers them promptly, and a slow leader gives way whenever one does. Found in review. `FailoverTest.aSlowLeaderThatIsElectedAgainGivesWayAgain`, `whereEveryLinkIsSlowTheLeaderStays`
 - With the cores full, the Java client answered seconds after a deadline, because its one thread kept the deadlines behind all its other work. A caller that blocks now keeps its own, and gets Unknown 250 ms after it. `AppendTest.deadlinesAreKeptWhileTheClientsOwnThreadIsHeldUp`
 - With the cores full, HTTP requests lay unread for up to 7 s in the sockets of a node that had just started, and then got their whole timeout. The deadline now runs from the kernel's time of arrival, an overdue request is refused unparsed, and HTTP has up to four times as many threads. `HttpAppendTest.anAppendWhoseDeadlinePassedWhileItLayUnreadIsRefused`
+- An old segment swapped for another log's was served until the scrubber reached it. Every read is now held against a checksum that is tied to the hash chain. `SwappedSegmentTest`, `HealingTest.segmentsOverwrittenUnderARunningNodeAreNeverServed`
+- A break in the chain that was seen as the log opened outlived the setting aside of what caused it, so the node never became ready again. `HealingTest.aLastSegmentFromAnotherHistoryIsNeverServed`
+- A single voter cut off its last acknowledged write as unfinished, if that was damaged as the power failed. `DamageTest.aSoleVoterStopsAndSaysSoWhenItsLastWriteIsDamagedAsThePowerFails`

@@ -34,6 +34,29 @@ log is usually withdrawn before it can win an election and be copied to a follow
 Raft cannot take back what it has applied. Halting would have been simplest, but needs a supervisor, and healing is promised to be
 automatic. So the node closes its replica, sets the suffix aside, and starts another in the same process.
 
+## Another log's segment
+
+A segment from another history, or from a copy that diverged, has good checksums and may have the right name. It used to be
+served until the scrubber came by, which can take days.
+
+| Way | Misses |
+|---|---|
+| Hold a segment's ends against its neighbours when it is opened | Several swapped together; `cp` into a file that is open |
+| Mix the history's id into the checksums | A diverged copy of the same history |
+| Read the segment's last header again after each read | A copy in progress; and it costs a third system call |
+| **Keep each event's checksum beside its offset, masked with the chain's hash at the segment's end** | Nothing found. The sidecar grows from 4 to 8 bytes an event. |
+
+So proof runs from the voters to the last segment, from there to the *seals*, the hashes at which older segments end, and from a
+seal through the sidecar to the bytes just read. It needs no further read, and no state for "already checked". A sidecar is
+rebuilt only from a file that ends on its seal. Any other file is one long hole, and is repaired as such.
+
+Seals could be found by walking back from the last segment, but that is 70,000 reads. `log/seals` keeps them, 16 bytes each,
+and is believed once one of them agrees with the walk. Without it the walk is made when first needed, and a mismatch is one word
+against another: the voters decide. Raft may read unproven entries meanwhile, since only a running replica can ask them; clients never.
+
+*Wrong guess:* that a foreign file shows by its last header. A shorter one looks like ours with the end cut off. So before a
+repair continues from an unproven entry, it follows the peer's entries from there to the anchor without writing them.
+
 ## Scrubbing
 
 A scan checks CRCs, SHA-256 and the chain at about 1 GB/s from the page cache (134 ms a segment; rough). It is held to
@@ -44,5 +67,3 @@ more often than that. It reads through the page cache: a page that is cached is 
 
 - An unreadable sector (`EIO`) is reported, and the node should be replaced. Treating it as a hole was considered, but a disk
   that fails every read for a moment would then make a starting node give up its whole log.
-- A cold segment replaced by another with good checksums is served until the scrubber reaches it. The last segment, and any
-  forgery that runs to the end of the log, are caught before the node is ready.

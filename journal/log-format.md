@@ -7,13 +7,13 @@ data or as a torn write. Figures here are rough: single runs on ext4 on a shared
 ## Layout
 
     log/0000000000000005535-0000000000000332041.log       records; named by first entry and first position
-    log/0000000000000005535-0000000000000332041.offsets   where each event and entry lies; 1% of the segment
-    log/synced  log/reserve  log/lost  log/redo  log/damaged/
+    log/0000000000000005535-0000000000000332041.offsets   where each event and entry lies, and its checksum; 2% of the segment
+    log/seals  log/synced  log/reserve  log/lost  log/redo  log/damaged/
 
 A segment is records and nothing else: a 72-byte header (`RecordHeader`), then the Raft entry's payload.
 
 - **No file header.** It would be a second kind of thing to damage and repair. The name says where a segment starts, so
-  opening lists the folder and scans only the last file (74 ms for 56 MB). A segment costs 36 bytes of memory.
+  opening lists the folder and scans only the last file (74 ms for 56 MB). A segment costs about 120 bytes of memory, its seal included.
 - **Every header holds the chain after its entry,** 32 of its 72 bytes. So `chainAt` is one read, truncation recomputes
   nothing, and a scan can step over damage and carry on checking.
 - **Records are equally long on every replica,** so a repair overwrites in place. They are not byte-identical, as first
@@ -26,7 +26,8 @@ A segment is records and nothing else: a 72-byte header (`RecordHeader`), then t
 
 *Wrong guess:* that a damaged offset could never land on a valid event. A batch that did not chain holds valid events
 with the same positions, close by, and the simulation hit one with a single flipped bit. A checksum for each offset
-would have doubled the sidecar. Storing each through a mixing function is as strong, and free.
+would have doubled the sidecar. Storing each through a mixing function was as strong, and free. Later the sidecar
+was doubled after all, to tell [another log's segment](healing.md#another-logs-segment) from ours, and the mixing went.
 
 ## Appending, or overwriting zeros
 
@@ -59,6 +60,10 @@ write would settle it, for twice the syncs. Instead there are three cheap witnes
 
 What remains: damage to the very last write, or the vanishing of the last 250 ms, *together with* a power loss, is taken
 for a tear. To the cluster that is a disk rolled back a little, which the rejoin rules tolerate on a minority.
+
+Where they tolerate none (one or two voters, or `--rollback-tolerance 0`), the mark is synced after every write, before it is
+acknowledged. The simulation runs every seed that way too, with no blind spot allowed. One sync for both cannot work: a mark
+that reached the disk before the records would turn an ordinary power loss into a reported loss, and stop the node.
 
 Damage with a readable header after it is not cut but kept as a hole. Cutting was simpler, but one flipped bit in each
 node's last segment would have cost every node its tail, and the cluster its data.

@@ -64,11 +64,20 @@ public final class Admin {
 
     /** Vouches that the disk of the node at the client's first address, and no other, holds all it ever acknowledged. */
     public void vouch() {
+        vouch(false);
+    }
+
+    /** A last resort: vouches even for a node that knows it has lost data. Acknowledged events can be lost for good. */
+    public void vouchAcceptingLoss() {
+        vouch(true);
+    }
+
+    private void vouch(boolean acceptLoss) {
         Loop.await(onLoop(nodes -> Unary.call(
                 route,
                 nodes.get(0),
                 AdminGrpc.getVouchMethod(),
-                AdminWire.VouchRequest.getDefaultInstance(),
+                AdminWire.VouchRequest.newBuilder().setAcceptLoss(acceptLoss).build(),
                 timeout)));
     }
 

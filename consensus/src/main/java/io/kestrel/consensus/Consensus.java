@@ -112,8 +112,11 @@ public interface Consensus extends AutoCloseable {
     /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
     CompletableFuture<Void> transferLeadership(@Nullable String id);
 
-    /** The operator's word that this node's disk holds everything it ever acknowledged. */
-    CompletableFuture<Void> vouch();
+    /**
+     * The operator's word that this node's disk holds everything it ever acknowledged. A node that knows better refuses,
+     * and says what is at stake, unless {@code acceptLoss}.
+     */
+    CompletableFuture<Void> vouch(boolean acceptLoss);
 
     /** Checks this module's files, rewrites any that have been damaged since the start, and says which. Blocks. */
     default List<String> mendFiles() {

@@ -91,6 +91,28 @@ final class Diagnosis {
                 + " `kestrel member vouch --connect NODE` on that node.";
     }
 
+    static String riskOfVouching(Report own, long position, Map<String, Report> peers, Voters voters) {
+        List<String> others = those(voters, voter -> !voter.equals(own.id())).stream()
+                .map(voter -> voter + holding(own, peers.get(voter)))
+                .toList();
+        return ("%s is known to have lost data, and its log now ends at position %d (entry %d). %s"
+                        + "If you vouch for it, every acknowledged event after position %d can be lost for good, and its position "
+                        + "given to another. Nothing was changed. Bring back the other voters or the disk, or restore a backup. "
+                        + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
+                .formatted(
+                        own.id(),
+                        position,
+                        own.lastEntry().index(),
+                        others.isEmpty() ? "No other voter has a copy. " : String.join("; ", others) + ". ",
+                        position);
+    }
+
+    private static String holding(Report own, @Nullable Report peer) {
+        if (peer == null) return " has not answered lately, and may hold more";
+        long more = peer.lastEntry().index() - own.lastEntry().index();
+        return more > 0 ? " holds %d entries more".formatted(more) : " holds no more";
+    }
+
     private static List<String> those(Voters voters, Predicate<String> test) {
         return voters.all().stream().filter(test).toList();
     }

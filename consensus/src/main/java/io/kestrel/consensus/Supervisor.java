@@ -51,6 +51,7 @@ final class Supervisor implements Surroundings {
     private volatile @Nullable Leadership leadership;
     private volatile @Nullable String trouble;
     private volatile boolean historySaved;
+    private volatile boolean toleratesNoRollback = true;
 
     Supervisor(Context context, DataFolder folder, SegmentLog log, Consumer<Throwable> onFatal) {
         this.context = context;
@@ -104,6 +105,11 @@ final class Supervisor implements Surroundings {
     @Nullable
     String trouble() {
         return trouble;
+    }
+
+    /** Then the quorum rules do not cover a disk that quietly loses its last writes. */
+    boolean toleratesNoRollback() {
+        return toleratesNoRollback;
     }
 
     boolean isRemoved() {
@@ -218,6 +224,7 @@ final class Supervisor implements Surroundings {
     }
 
     private void supervise(Raft running) {
+        toleratesNoRollback = !context.quorum().toleratesARollbackAmong(running.recentVoters());
         Leadership leading = leadership();
         if (leading != null) {
             context.watch().onPulse(context.id(), leading.term());

@@ -40,6 +40,7 @@ final class Voter implements Consensus {
 
     private final Context context;
     private final DataFolder folder;
+    private final SegmentLog log;
     private final Supervisor supervisor;
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -65,6 +66,8 @@ final class Voter implements Consensus {
                 new LeaderWatch(options.electionTimeout(), clock::nanos),
                 newPool(id));
         supervisor = new Supervisor(context, folder, log, onFatal);
+        this.log = log;
+        log.witnessEveryWriteWhile(supervisor::toleratesNoRollback);
     }
 
     /** Never shut down, so that a late callback still runs. Its threads end when idle. */
@@ -268,10 +271,15 @@ final class Voter implements Consensus {
     }
 
     @Override
-    public CompletableFuture<Void> vouch() {
+    public CompletableFuture<Void> vouch(boolean acceptLoss) {
         if (history() == null) {
             return CompletableFuture.failedFuture(InvalidRequestException.malformed(
                     "node", context.id() + " is empty and has met no cluster, so there is nothing to vouch for"));
+        }
+        if (context.self().standing() == Standing.LOST_DATA && !acceptLoss) {
+            String risk =
+                    Diagnosis.riskOfVouching(supervisor.report(), log.head().position(), supervisor.peers(), voters());
+            return CompletableFuture.failedFuture(InvalidRequestException.malformed("acceptLoss", risk));
         }
         LOG.warn(
                 "An operator vouches for the disk of {}, whose standing was {}",

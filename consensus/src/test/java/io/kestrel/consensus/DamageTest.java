@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -96,6 +97,35 @@ class DamageTest {
             only.stop();
             TestCluster.delete(only.directory.resolve("log"));
             only.start();
+            cluster.await("it to say so", () -> only.waitingFor().contains("1 of 1 voters lost data"));
+            cluster.assertNobodyIsConfirmed(cluster.nodes);
+        }
+    }
+
+    @Test
+    void aSoleVoterStopsAndSaysSoWhenItsLastWriteIsDamagedAsThePowerFails() throws IOException {
+        try (var cluster = new TestCluster(directory, 1)) {
+            cluster.tuning = options -> options.withCheckpointInterval(Duration.ofDays(1));
+            TestNode only = cluster.startAndFound().leader();
+            cluster.await("the one checkpoint", () -> Files.exists(only.directory.resolve("checkpoint-a")));
+            cluster.commit("sold");
+            Path mark = only.directory.resolve("log/synced");
+            byte[] markAtTheCommit = Files.readAllBytes(mark);
+            String payload =
+                    new String(only.log().entry(only.log().lastIndex()).payload(), StandardCharsets.ISO_8859_1);
+            only.stop();
+
+            // The power takes the mark's unsynced first slot, and all that the polite stop wrote.
+            Arrays.fill(markAtTheCommit, 0, 512, (byte) 0);
+            Files.write(mark, markAtTheCommit);
+            Files.deleteIfExists(only.directory.resolve("checkpoint-b"));
+            Path segment = only.directory.resolve("log/0000000000000000001-0000000000000000001.log");
+            int payloadAt =
+                    Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(payload);
+            TestCluster.flipByte(segment, payloadAt - 1);
+            only.start();
+
+            assertThat(only.log().recovery().mayHaveLostAcknowledgedData()).isTrue();
             cluster.await("it to say so", () -> only.waitingFor().contains("1 of 1 voters lost data"));
             cluster.assertNobodyIsConfirmed(cluster.nodes);
         }

@@ -72,8 +72,13 @@ class RejoinTest {
             assertThatThrownBy(
                             () -> Eventually.result(wiped.getFirst().consensus().found()))
                     .hasMessageContaining("already founded");
-            Eventually.result(survivor.consensus().vouch());
-            Eventually.result(wiped.getFirst().consensus().vouch());
+            Eventually.result(survivor.consensus().vouch(false));
+            for (TestNode empty : wiped) {
+                assertThatThrownBy(() -> Eventually.result(empty.consensus().vouch(false)))
+                        .hasMessageContaining("every acknowledged event after position 0 can be lost");
+            }
+            cluster.assertNobodyIsConfirmed(cluster.nodes);
+            Eventually.result(wiped.getFirst().consensus().vouch(true));
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a");
         }
@@ -95,7 +100,7 @@ class RejoinTest {
                 assertThat(leader.applied().keys).isEmpty();
                 assertThat(restarted.consensus().confirmed()).isFalse();
             });
-            Eventually.result(restarted.consensus().vouch());
+            Eventually.result(restarted.consensus().vouch(false));
             cluster.awaitAllConfirmed();
         }
     }

@@ -208,7 +208,10 @@ class HttpAppendTest extends DoorTest {
         post("/v1/admin/add-voter", "{'id':'n4','peer':'h:4'}");
         post("/v1/admin/transfer-leader", "");
         post("/v1/admin/vouch", "");
-        assertThat(store.adminSteps).containsExactly("found", "add n4 h:4", "transfer null", "vouch");
+        post("/v1/admin/vouch", "{'acceptLoss':false}");
+        post("/v1/admin/vouch", "{'acceptLoss':true}");
+        assertThat(store.adminSteps)
+                .containsExactly("found", "add n4 h:4", "transfer null", "vouch", "vouch", "vouch at a loss");
         assertThat(post("/v1/admin/remove-voter", "{'id':'n1'}").json())
                 .isEqualTo(json("{'error':'declined','message':'n1 is the last voter'}"));
     }

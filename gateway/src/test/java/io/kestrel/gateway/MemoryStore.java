@@ -211,8 +211,8 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public CompletableFuture<Void> vouch() {
-        return step("vouch");
+    public CompletableFuture<Void> vouch(boolean acceptLoss) {
+        return step(acceptLoss ? "vouch at a loss" : "vouch");
     }
 
     private CompletableFuture<Void> step(String name) {

@@ -23,9 +23,11 @@ public final class BatchCursor {
      */
     public @Nullable Batch next() {
         if (nextPosition > catalog.tip().chain().position()) return null;
-        LogRecord record = index == 0 ? reader.recordHolding(nextPosition) : reader.recordInOrder(index + 1);
+        LogRecord record = index == 0
+                ? reader.recordHolding(nextPosition)
+                : reader.recordInOrder(index + 1, LogReader.Proof.REQUIRED);
         while (record.batch() == null)
-            record = reader.recordInOrder(record.header().index() + 1);
+            record = reader.recordInOrder(record.header().index() + 1, LogReader.Proof.REQUIRED);
         index = record.header().index();
         nextPosition = record.header().chain().position() + 1;
         return record.batch();

@@ -30,6 +30,7 @@ final class Catalog {
 
     final Path directory;
     final OpenFiles files;
+    final Seals seals;
 
     private volatile List<Segment> segments;
     private volatile SegmentTable tail;
@@ -43,7 +44,8 @@ final class Catalog {
         this.directory = directory;
         this.files = new OpenFiles(directory, openFiles);
         this.segments = List.copyOf(segments);
-        this.tail = tail;
+        this.seals = new Seals(directory, tail.segment());
+        this.tail = tail.proven();
         this.tip = tip;
     }
 
@@ -75,6 +77,7 @@ final class Catalog {
     void retreatTo(Fingerprint newTip) {
         truncations.incrementAndGet();
         tip = newTip;
+        seals.dropAfter(newTip.index());
     }
 
     List<Segment> segments() {
@@ -91,6 +94,11 @@ final class Catalog {
 
     Span ofPosition(long position) {
         return lastStartingBy(position, Segment::firstPosition);
+    }
+
+    /** The last segment needs none. */
+    boolean isSealKnown(Span span) {
+        return !(span.next() instanceof Segment next) || seals.at(next.firstIndex() - 1) != null;
     }
 
     long lastIndexOf(Span span) {
@@ -119,8 +127,9 @@ final class Catalog {
     synchronized void startTail(Segment segment) {
         if (recent.size() == RECENT_TABLES && tip.chain().timestampMillis() < System.currentTimeMillis() - NEWS_MILLIS)
             notWorthCaching.add(recent.getLast().segment());
+        seals.add(tip.index(), Seals.of(tip.chain()));
         remember(tail);
-        tail = new SegmentTable(segment);
+        tail = new SegmentTable(segment).proven();
         insert(segment);
     }
 
@@ -139,13 +148,13 @@ final class Catalog {
 
     synchronized void endWith(SegmentTable table) {
         segments = List.copyOf(segments.subList(0, segments.lastIndexOf(table.segment()) + 1));
-        tail = table;
+        tail = table.proven();
         recent = List.of();
     }
 
     /** Returns false on a full disk: a sidecar can always be made later. */
-    boolean writeSidecar(SegmentTable table) throws IOException {
-        byte[] bytes = table.toSidecar();
+    boolean writeSidecar(SegmentTable table, ChainHead end) throws IOException {
+        byte[] bytes = table.toSidecar(Seals.of(end));
         return Disk.unlessFull(() -> {
             try (var file = Disk.openForWriting(table.segment().sidecar(directory))) {
                 Disk.write(file, 0, bytes);

@@ -19,15 +19,23 @@ final class DamageList {
         if (segments.add(segment.firstIndex())) listener.run();
     }
 
+    boolean has(Segment segment) {
+        return segments.contains(segment.firstIndex());
+    }
+
     void note(SegmentScan scan) {
         if (!scan.holes().isEmpty()) add(scan.table().segment());
         noteBreak(scan.brokenAtIndex());
     }
 
     void noteBreak(long index) {
-        if (index == 0) return;
+        if (index == 0 || index == brokenAtIndex) return;
         brokenAtIndex = index;
         listener.run();
+    }
+
+    void forgetBreakAfter(long index) {
+        if (brokenAtIndex > index) brokenAtIndex = 0;
     }
 
     long brokenAtIndex() {

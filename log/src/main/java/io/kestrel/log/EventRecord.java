@@ -66,6 +66,10 @@ final class EventRecord {
         return Bytes.getInt(bytes, at);
     }
 
+    static int checksum(byte[] bytes, int at) {
+        return Bytes.getInt(bytes, at + CHECKSUM);
+    }
+
     /** Whether a whole record starts at {@code at} and ends by {@code limit}. */
     static boolean fits(byte[] bytes, int at, int limit) {
         return limit - at > HEADER_BYTES && length(bytes, at) > HEADER_BYTES && length(bytes, at) <= limit - at;

@@ -7,4 +7,12 @@ package io.kestrel.log;
  */
 record Hole(long firstIndex, long lastIndex, long offset, long endOffset) {
     static final long OPEN = Long.MAX_VALUE;
+
+    static Hole allOf(Segment segment, long lastIndex) {
+        return new Hole(segment.firstIndex(), lastIndex, 0, OPEN);
+    }
+
+    boolean isWholeFile() {
+        return offset == 0 && endOffset == OPEN;
+    }
 }

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,16 @@ final class LogReader {
         POSITION
     }
 
+    /** How sure a read must be that the file is this log's, and not another with good checksums. */
+    enum Proof {
+        /** For all that a client may be given. */
+        REQUIRED,
+        /** Waived while the segment's seal is out of reach: it takes a running replica to bring it within reach. */
+        IF_POSSIBLE,
+        NONE
+    }
+
+    final SealWalk sealWalk;
     private final Catalog catalog;
     private final Trails trails;
     private final DamageList damage;
@@ -41,24 +52,32 @@ final class LogReader {
         this.trails = trails;
         this.damage = damage;
         this.origin = origin;
+        this.sealWalk = new SealWalk(catalog, this, damage);
     }
 
     Fingerprint fingerprint(long index) {
+        return fingerprint(index, Proof.IF_POSSIBLE);
+    }
+
+    Fingerprint fingerprint(long index, Proof proof) {
         if (index == 0) return new Fingerprint(0, 0, origin);
         Fingerprint tip = catalog.tip();
         if (index == tip.index()) return tip;
-        return header(index).fingerprint();
+        return header(index, proof).fingerprint();
     }
 
-    RecordHeader header(long index) {
-        return read(By.INDEX, index, (records, offsets) -> headerAt(records, offsets.entry(index), index));
+    RecordHeader header(long index, Proof proof) {
+        return read(By.INDEX, index, proof, (records, offsets) -> {
+            RecordHeader header = headerAt(records, offsets.entry(index), index);
+            return header != null && offsets.vouchesFor(header) ? header : null;
+        });
     }
 
     long term(long index) {
         if (index < 1 || index > catalog.tip().index()) return 0;
         SegmentTable table = catalog.tableInMemory(catalog.ofIndex(index).segment());
-        long term = table == null ? 0 : table.term(index);
-        if (table == null && trails.header(index) instanceof RecordHeader next)
+        long term = table == null || !table.isProven() ? 0 : table.term(index);
+        if (table == null && trails.header(index) instanceof RecordHeader next && isOwn(next))
             return next.fingerprint().term();
         try {
             return term != 0 ? term : fingerprint(index).term();
@@ -67,23 +86,26 @@ final class LogReader {
         }
     }
 
-    LogRecord record(long index) {
-        return read(By.INDEX, index, (records, offsets) -> recordAt(records, offsets.entry(index), index));
+    LogRecord record(long index, Proof proof) {
+        return read(
+                By.INDEX, index, proof, (records, offsets) -> recordAt(records, offsets, offsets.entry(index), index));
     }
 
     /** For a reader who may well want the next record too. */
-    LogRecord recordInOrder(long index) {
-        if (index <= catalog.tip().index() && trails.record(index) instanceof LogRecord next) return next;
+    LogRecord recordInOrder(long index, Proof proof) {
+        if (index <= catalog.tip().index() && trails.record(index) instanceof LogRecord next && isOwn(next.header()))
+            return next;
         List<Segment> catalogued = catalog.segments();
-        return read(By.INDEX, index, (records, offsets) -> beginTrail(catalogued, records, offsets, index));
+        return read(By.INDEX, index, proof, (records, offsets) -> beginTrail(catalogued, records, offsets, index));
     }
 
     /** The record of the chained batch that holds {@code position}. */
     LogRecord recordHolding(long position) {
-        if (position <= catalog.tip().chain().position() && trails.recordHolding(position) instanceof LogRecord next)
-            return next;
+        if (position <= catalog.tip().chain().position()
+                && trails.recordHolding(position) instanceof LogRecord next
+                && isOwn(next.header())) return next;
         List<Segment> catalogued = catalog.segments();
-        return read(By.POSITION, position, (records, offsets) -> {
+        return read(By.POSITION, position, Proof.REQUIRED, (records, offsets) -> {
             LogRecord record = beginTrail(catalogued, records, offsets, offsets.indexReaching(position));
             return record != null && record.holds(position) ? record : null;
         });
@@ -93,13 +115,17 @@ final class LogReader {
     private @Nullable LogRecord beginTrail(List<Segment> catalogued, FileChannel records, Offsets offsets, long index)
             throws IOException {
         int offset = offsets.entry(index);
-        LogRecord record = recordAt(records, offset, index);
+        LogRecord record = recordAt(records, offsets, offset, index);
         if (record != null && offsets instanceof Sidecar old) trails.begin(catalogued, old.segment(), record, offset);
         return record;
     }
 
     StoredEvent event(long position) {
-        return read(By.POSITION, position, (records, offsets) -> eventAt(records, offsets.event(position), position));
+        return read(
+                By.POSITION,
+                position,
+                Proof.REQUIRED,
+                (records, offsets) -> eventAt(records, offsets.event(position), position));
     }
 
     static @Nullable RecordHeader headerAt(FileChannel records, int offset, long index) throws IOException {
@@ -109,9 +135,10 @@ final class LogReader {
         return header != null && header.index() == index ? header : null;
     }
 
-    private static @Nullable LogRecord recordAt(FileChannel records, int offset, long index) throws IOException {
+    private static @Nullable LogRecord recordAt(FileChannel records, Offsets offsets, int offset, long index)
+            throws IOException {
         RecordHeader header = headerAt(records, offset, index);
-        if (header == null) return null;
+        if (header == null || !offsets.vouchesFor(header)) return null;
         if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
         byte[] payload = new byte[header.payloadBytes()];
         int read = Disk.read(records, (long) offset + RecordHeader.BYTES, payload, 0);
@@ -125,6 +152,7 @@ final class LogReader {
         boolean gapIsUseful = gap > EventRecord.HEADER_BYTES && gap <= MAX_UNCHECKED_BYTES;
         byte[] bytes = new byte[gapIsUseful ? (int) gap : TYPICAL_EVENT_BYTES];
         int read = Disk.read(records, extent.offset(), bytes, 0);
+        if (EventRecord.checksum(bytes, 0) != extent.checksum()) return null;
         int length = EventRecord.length(bytes, 0);
         if (length > read) {
             if (length > records.size() - extent.offset()) return null;
@@ -134,57 +162,95 @@ final class LogReader {
         return EventRecord.isIntact(bytes, 0, position) ? EventRecord.decode(bytes, 0, position) : null;
     }
 
-    private <T> T read(By by, long wanted, Attempt<T> attempt) {
+    private boolean isOwn(RecordHeader header) {
         try {
-            T found = tryOnce(locate(by, wanted), attempt);
-            return found != null ? found : readCarefully(by, wanted, attempt);
+            Attempt<RecordHeader> check = (_, offsets) -> offsets.vouchesFor(header) ? header : null;
+            return tryOnce(catalog.ofIndex(header.index()), true, check) != null;
+        } catch (IOException leftToTheOrdinaryRead) {
+            return false;
+        }
+    }
+
+    private <T> T read(By by, long wanted, Proof proof, Attempt<T> attempt) {
+        try {
+            T found = tryOnce(locate(by, wanted), proof != Proof.NONE, attempt);
+            return found != null ? found : readCarefully(by, wanted, proof, attempt);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the log in " + catalog.directory, e);
         }
     }
 
-    /** Rules out a race with a truncation or repair, and then a bad sidecar, before it calls the segment damaged. */
-    private <T> T readCarefully(By by, long wanted, Attempt<T> attempt) throws IOException {
+    /** Rules out a race with a truncation or repair, a missing seal and a bad sidecar before it calls the segment damaged. */
+    private <T> T readCarefully(By by, long wanted, Proof proof, Attempt<T> attempt) throws IOException {
         catalog.rewriting.lock();
         try {
             Catalog.Span span = locate(by, wanted);
-            T found = tryOnce(span, attempt);
-            if (found == null && catalog.tableInMemory(span.segment()) == null) {
+            boolean proven = proof != Proof.NONE && sealWalk.reach(span);
+            if (!proven && proof == Proof.REQUIRED)
+                throw unreadable(span, by, wanted, "checked against what follows it");
+            T found = tryOnce(span, proven, attempt);
+            if (found == null && needsScan(span, proven)) {
                 span = locate(by, wanted);
                 rebuildOffsets(span);
-                found = tryOnce(span, attempt);
+                found = tryOnce(span, proven, attempt);
             }
             if (found != null) return found;
             damage.add(span.segment());
-            String what = (by == By.INDEX ? "entry " : "the event at position ") + wanted + " cannot be read";
-            throw new DamagedLogException(
-                    span.segment().file(catalog.directory), span.segment().firstIndex(), what);
+            throw unreadable(span, by, wanted, "read");
         } finally {
             catalog.rewriting.unlock();
         }
     }
 
+    /** A table that was made before the seal was known gets a second chance, unless the segment awaits repair. */
+    private boolean needsScan(Catalog.Span span, boolean proven) {
+        SegmentTable table = catalog.tableInMemory(span.segment());
+        return table == null || (proven && !table.isProven() && !damage.has(span.segment()));
+    }
+
+    private DamagedLogException unreadable(Catalog.Span span, By by, long wanted, String how) {
+        String what = (by == By.INDEX ? "entry " : "the event at position ") + wanted + " cannot be " + how;
+        return new DamagedLogException(
+                span.segment().file(catalog.directory), span.segment().firstIndex(), what);
+    }
+
     private void rebuildOffsets(Catalog.Span span) throws IOException {
-        Segment segment = span.segment();
-        var scan = SegmentScan.through(catalog.lastIndexOf(span), catalog.directory, segment, null, bytes -> {});
+        var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {});
         catalog.remember(scan.table());
         damage.note(scan);
-        if (scan.holes().isEmpty() && catalog.writeSidecar(scan.table())) {
+        mendSidecar(scan);
+    }
+
+    void mendSidecar(SegmentScan scan) throws IOException {
+        Segment segment = scan.table().segment();
+        if (scan.holes().isEmpty()
+                && scan.table().isProven()
+                && !scan.matchesSidecar(catalog.directory)
+                && catalog.writeSidecar(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
             damage.sidecarRebuilt();
             LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
         }
+        // What is open may be a file that has been replaced since.
         catalog.files.forget(segment);
     }
 
-    private <T> @Nullable T tryOnce(Catalog.Span span, Attempt<T> attempt) throws IOException {
+    private @Nullable Offsets offsetsOf(Catalog.Span span, boolean proven) throws IOException {
         Segment segment = span.segment();
-        Segment next = span.next();
+        SegmentTable table = catalog.tableInMemory(segment);
+        if (table != null && table.isProven()) return table;
+        if (table != null && !proven) return new Offsets.Credulous(table);
+        if (!(span.next() instanceof Segment next)) return null;
+        if (!proven) return new Offsets.Credulous(new Sidecar(catalog.files.sidecar(segment), segment, next, 0));
+        return catalog.seals.at(next.firstIndex() - 1) instanceof Long seal
+                ? new Sidecar(catalog.files.sidecar(segment), segment, next, seal)
+                : null;
+    }
+
+    private <T> @Nullable T tryOnce(Catalog.Span span, boolean proven, Attempt<T> attempt) throws IOException {
         while (true) {
             try {
-                Offsets offsets = catalog.tableInMemory(segment);
-                if (offsets == null && next != null)
-                    offsets = new Sidecar(catalog.files.sidecar(segment), segment, next);
-                return offsets == null ? null : attempt.read(catalog.files.records(segment), offsets);
+                Offsets offsets = offsetsOf(span, proven);
+                return offsets == null ? null : attempt.read(catalog.files.records(span.segment()), offsets);
             } catch (NoSuchFileException e) {
                 return null;
             } catch (ClosedByInterruptException e) {

@@ -35,6 +35,11 @@ record LogRecord(
         }
     }
 
+    /** Of the chain that this record follows. */
+    long sealBefore() {
+        return batch == null ? Seals.of(header.chain()) : Seals.of(batch.firstPosition() - 1, batch.previousHash());
+    }
+
     boolean holds(long position) {
         return batch != null && batch.firstPosition() <= position && position <= batch.lastPosition();
     }

@@ -1,12 +1,9 @@
 package io.kestrel.log;
 
+import io.kestrel.log.LogReader.Proof;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -82,7 +79,14 @@ public final class LogRepair {
         damage.remove(index);
         Inspection before = inspect(index, bytes -> {});
         long repaired = 0;
-        for (Hole hole : before.scan().holes()) repaired += fill(before, hole, source);
+        for (Hole hole : before.scan().holes()) {
+            Fit fit = fitOf(before.segment(), hole, source);
+            if (fit instanceof Fit.After(Fingerprint last)) repaired += fill(before, hole, last, source);
+            if (fit instanceof Fit.Foreign) {
+                repaired += replace(before, source);
+                break;
+            }
+        }
 
         long unreadable = 0;
         // Deleted segments have come back as files of their own, so there may now be several to look at.
@@ -108,7 +112,7 @@ public final class LogRepair {
             if (lastIndex > anchor.index()
                     || !reader.fingerprint(anchor.index()).equals(anchor)) return List.of();
             for (long index = firstIndex, bytes = 0; index <= lastIndex && bytes < maxBytes; index++) {
-                LogRecord record = reader.record(index);
+                LogRecord record = reader.record(index, Proof.IF_POSSIBLE);
                 entries.add(record.entry());
                 bytes += record.header().recordBytes();
             }
@@ -120,8 +124,12 @@ public final class LogRepair {
 
     /** Empty if that entry is damaged or absent. */
     public Optional<Fingerprint> readableFingerprint(long index) {
+        return fingerprint(index, Proof.IF_POSSIBLE);
+    }
+
+    private Optional<Fingerprint> fingerprint(long index, Proof proof) {
         try {
-            return Optional.of(reader.fingerprint(index));
+            return Optional.of(reader.fingerprint(index, proof));
         } catch (DamagedLogException | NoSuchElementException e) {
             return Optional.empty();
         }
@@ -137,10 +145,11 @@ public final class LogRepair {
                 Catalog.Span span = catalog.ofIndex(index);
                 Segment segment = span.segment();
                 long lastIndex = catalog.lastIndexOf(span);
-                ChainHead before = readableFingerprint(segment.firstIndex() - 1)
+                reader.sealWalk.reach(span);
+                ChainHead before = fingerprint(segment.firstIndex() - 1, Proof.REQUIRED)
                         .map(Fingerprint::chain)
                         .orElse(null);
-                var scan = SegmentScan.through(lastIndex, catalog.directory, segment, before, onBytesRead);
+                var scan = SegmentScan.of(catalog, segment, lastIndex, before, onBytesRead);
                 catalog.rewriting.lock();
                 try {
                     if (catalog.truncations() != truncations) continue;
@@ -168,28 +177,61 @@ public final class LogRepair {
     private void adoptOffsets(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
         if (catalog.tableInMemory(segment) != null) catalog.remember(scan.table());
-        if (!scan.holes().isEmpty() || matchesSidecar(scan.table(), catalog.directory)) return;
-        if (catalog.writeSidecar(scan.table())) {
-            damage.sidecarRebuilt();
-            LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
-        }
-        catalog.files.forget(segment);
+        reader.mendSidecar(scan);
     }
 
-    static boolean matchesSidecar(SegmentTable table, Path directory) throws IOException {
-        try {
-            return Arrays.equals(
-                    table.toSidecar(), Files.readAllBytes(table.segment().sidecar(directory)));
-        } catch (NoSuchFileException e) {
-            return false;
-        }
+    /** What lies before a hole. */
+    private sealed interface Fit {
+        record After(Fingerprint last) implements Fit {}
+
+        /** Intact records, but another log's. */
+        record Foreign() implements Fit {}
+
+        record Unknown() implements Fit {}
     }
 
-    private long fill(Inspection inspection, Hole hole, EntrySource source) {
-        Optional<Fingerprint> before = readableFingerprint(hole.firstIndex() - 1);
-        if (before.isEmpty()) return 0;
+    /**
+     * Another log's shorter file looks like ours with the end cut off. So where nothing here proves the entry before a
+     * hole, the peer's entries are first followed from it to the anchor, without being written.
+     */
+    private Fit fitOf(Segment segment, Hole hole, EntrySource source) {
+        long index = hole.firstIndex() - 1;
+        if (fingerprint(index, Proof.REQUIRED).orElse(null) instanceof Fingerprint proven) return new Fit.After(proven);
+        boolean inSameFile = index >= segment.firstIndex();
+        Fingerprint before =
+                fingerprint(index, inSameFile ? Proof.NONE : Proof.IF_POSSIBLE).orElse(null);
+        if (before == null) return new Fit.Unknown();
+
         Fingerprint anchor = anchorFor(hole);
-        var patch = new Patch(catalog, inspection.segment(), hole, before.get(), anchor, segmentBytes);
+        Fingerprint reached = before;
+        while (reached.index() < anchor.index()) {
+            List<LogEntry> entries = source.fetch(reached.index() + 1, anchor.index(), anchor);
+            if (entries.isEmpty()) return new Fit.Unknown();
+            try {
+                for (LogEntry entry : entries)
+                    reached = LogRecord.following(reached.chain(), entry, 0)
+                            .header()
+                            .fingerprint();
+            } catch (MalformedBatchException e) {
+                return new Fit.Unknown();
+            }
+        }
+        if (reached.equals(anchor)) return new Fit.After(before);
+        if (inSameFile) return new Fit.Foreign();
+        damage.noteBreak(hole.firstIndex());
+        return new Fit.Unknown();
+    }
+
+    private long replace(Inspection inspection, EntrySource source) {
+        Hole all = Hole.allOf(inspection.segment(), inspection.lastIndex());
+        return fitOf(inspection.segment(), all, source) instanceof Fit.After(Fingerprint last)
+                ? fill(inspection, all, last, source)
+                : 0;
+    }
+
+    private long fill(Inspection inspection, Hole hole, Fingerprint before, EntrySource source) {
+        Fingerprint anchor = anchorFor(hole);
+        var patch = new Patch(catalog, inspection.segment(), hole, before, anchor, segmentBytes);
         while (patch.nextIndex() <= hole.lastIndex()) {
             List<LogEntry> entries = source.fetch(patch.nextIndex(), hole.lastIndex(), anchor);
             catalog.rewriting.lock();
@@ -213,7 +255,7 @@ public final class LogRepair {
         for (long distance = 0; ; distance = 2 * distance + 1) {
             Fingerprint tip = catalog.tip();
             if (hole.lastIndex() + distance >= tip.index()) return tip;
-            Optional<Fingerprint> found = readableFingerprint(hole.lastIndex() + distance);
+            Optional<Fingerprint> found = fingerprint(hole.lastIndex() + distance, Proof.REQUIRED);
             if (found.isPresent()) return found.get();
         }
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Appends and truncates. After any failure but a full disk it refuses all further work. */
@@ -28,6 +29,7 @@ final class LogWriter implements Closeable {
 
     private volatile long busySinceNanos = IDLE;
     private volatile boolean closing;
+    private volatile BooleanSupplier witnessesEveryWrite = () -> false;
     private final AtomicBoolean tailWasRepaired = new AtomicBoolean();
     private volatile @Nullable IOException failure;
 
@@ -69,6 +71,10 @@ final class LogWriter implements Closeable {
         }
     }
 
+    void witnessEveryWriteWhile(BooleanSupplier needed) {
+        witnessesEveryWrite = needed;
+    }
+
     /** The repair may have made a new file, if the old one had been deleted. */
     void reopenTail() {
         tailWasRepaired.set(true);
@@ -90,7 +96,9 @@ final class LogWriter implements Closeable {
         synchronized (this) {
             try (mark;
                     tail) {
-                if (failure == null) mark.settle();
+                if (failure != null) return;
+                mark.settle();
+                catalog.seals.save();
             }
         }
     }
@@ -118,12 +126,16 @@ final class LogWriter implements Closeable {
         }
         Fingerprint last = records.getLast().header().fingerprint();
         mark.raiseTo(last.index());
+        // Only after the records' own sync: a mark that reached the disk first would make a tear look like damage.
+        if (witnessesEveryWrite.getAsBoolean()) {
+            for (boolean again = false; !mark.settle(); again = true) awaitRoom(again);
+        }
         catalog.advanceTo(last);
     }
 
     private void startSegment() throws IOException {
         Segment next = Segment.after(catalog.tip());
-        catalog.writeSidecar(catalog.tail());
+        catalog.writeSidecar(catalog.tail(), catalog.tip().chain());
         onceThereIsRoom(() -> tail.switchTo(next.file(catalog.directory), 0));
         Disk.syncDirectory(catalog.directory);
         catalog.startTail(next);
@@ -132,10 +144,10 @@ final class LogWriter implements Closeable {
     /** Works from the back and syncs each step, so that a crash at any point leaves a prefix of the log. */
     private void truncate(long index, boolean setAside) throws IOException {
         Path directory = catalog.directory;
-        RecordHeader last = index == 0 ? null : reader.header(index);
+        RecordHeader last = index == 0 ? null : reader.header(index, LogReader.Proof.IF_POSSIBLE);
         Segment keep = catalog.ofIndex(index).segment();
         SegmentTable table = catalog.tableInMemory(keep);
-        if (table == null)
+        if (table == null || !table.isProven())
             table = SegmentScan.through(index, directory, keep, null, bytes -> {})
                     .table();
         long endOffset = last == null ? 0 : table.entry(index) + last.recordBytes();
@@ -164,11 +176,13 @@ final class LogWriter implements Closeable {
 
     /** Never used for a sync: after one has failed, nobody knows what the disk holds. */
     private void onceThereIsRoom(Disk.Action write) throws IOException {
-        for (boolean again = false; !Disk.unlessFull(write); again = true) {
-            room.ranOut();
-            if (closing) throw new IOException("the log was closed while it waited for disk space");
-            if (again) LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
-        }
+        for (boolean again = false; !Disk.unlessFull(write); again = true) awaitRoom(again);
+    }
+
+    private void awaitRoom(boolean again) throws IOException {
+        room.ranOut();
+        if (closing) throw new IOException("the log was closed while it waited for disk space");
+        if (again) LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
     }
 
     private void guarded(Disk.Action action) {

@@ -2,6 +2,7 @@ package io.kestrel.log;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -37,11 +38,20 @@ final class Patch {
     boolean write(List<LogEntry> entries) throws IOException {
         List<LogRecord> records = verified(entries);
         if (records.isEmpty()) return false;
-        if (nextIndex() == hole.firstIndex()) {
-            new Quarantine(catalog.directory).copy(segment.file(catalog.directory), hole.offset(), hole.endOffset());
-        }
+        if (nextIndex() == hole.firstIndex()) setAside();
         for (int from = 0; from < records.size(); ) from = writeIntoOneFile(records, from);
         return true;
+    }
+
+    /** Another log's file is emptied, so that none of its records is left beyond ours. */
+    private void setAside() throws IOException {
+        Path file = segment.file(catalog.directory);
+        new Quarantine(catalog.directory).copy(file, hole.offset(), hole.endOffset());
+        if (!hole.isWholeFile() || segment.equals(catalog.tail().segment())) return;
+        try (var channel = Disk.openForWriting(file)) {
+            channel.truncate(0);
+        }
+        catalog.remember(new SegmentTable(segment));
     }
 
     private List<LogRecord> verified(List<LogEntry> entries) {

@@ -72,6 +72,11 @@ record RecordHeader(
         return BYTES + (long) payloadBytes;
     }
 
+    /** The same on every replica that has this entry. */
+    int digest() {
+        return payloadChecksum ^ Long.hashCode(Seals.of(chain()) + 0x9e3779b97f4a7c15L * fingerprint.term());
+    }
+
     boolean vouchesFor(byte[] payload) {
         return Bytes.checksum(payload, 0, payload.length) == payloadChecksum;
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ public final class SegmentLog implements AutoCloseable {
     private static final int MOST_READERS_IN_ORDER = 16;
 
     private final Catalog catalog;
+    private final DamageList damage = new DamageList();
     private final Trails trails;
     private final LogReader reader;
     private final LogWriter writer;
@@ -45,7 +47,6 @@ public final class SegmentLog implements AutoCloseable {
         recovery = tail.carryOut(mark, room);
         room.check();
 
-        var damage = new DamageList();
         if (tail.hasHoles) damage.add(tail.table.segment());
         damage.noteBreak(tail.brokenAtIndex);
         int readersInOrder = Math.clamp(options.openFiles() / 8, 1, MOST_READERS_IN_ORDER);
@@ -53,6 +54,7 @@ public final class SegmentLog implements AutoCloseable {
                 directory, Math.max(2, options.openFiles() - readersInOrder), tail.segments, tail.table, tail.tip);
         trails = new Trails(catalog, readersInOrder);
         reader = new LogReader(catalog, trails, damage, options.origin());
+        reader.sealWalk.confirmTheFile();
         writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
@@ -96,6 +98,14 @@ public final class SegmentLog implements AutoCloseable {
         }
     }
 
+    /**
+     * While {@code needed} says so, an append syncs twice, and then no damage to it can pass for an unfinished write. That
+     * is for a log whose silent loss no other replica would make good.
+     */
+    public void witnessEveryWriteWhile(BooleanSupplier needed) {
+        writer.witnessEveryWriteWhile(needed);
+    }
+
     /** Returns once the entries are synced. On a full disk it waits for room, or for {@link #close}. */
     public void append(List<LogEntry> entries) {
         writer.append(entries);
@@ -110,6 +120,7 @@ public final class SegmentLog implements AutoCloseable {
     public void setAsideAfter(long index) {
         if (index >= lastIndex()) return;
         writer.truncateAfter(index, true);
+        damage.forgetBreakAfter(index);
         recovery = new Recovery(new LossNote(catalog.directory).read(), recovery.tornBytes());
     }
 
@@ -124,7 +135,7 @@ public final class SegmentLog implements AutoCloseable {
     }
 
     public LogEntry entry(long index) {
-        return reader.recordInOrder(index).entry();
+        return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE).entry();
     }
 
     /** The chain after that entry; the origin for index 0. */
@@ -196,6 +207,7 @@ public final class SegmentLog implements AutoCloseable {
             mark.settle();
             catalog.syncSidecars();
             catalog.uncacheOldSegments();
+            catalog.seals.save();
         } catch (IOException e) {
             writer.refuseFurtherWrites(e);
             backgroundFailure.complete(new UncheckedIOException("cannot write the log in " + catalog.directory, e));

@@ -1,10 +1,13 @@
 package io.kestrel.log;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,10 @@ final class SegmentScan {
     /** Null when damage hides it. */
     private @Nullable ChainHead chain;
 
+    /** What was written to this file, if that is still remembered. Any other header counts as damage. */
+    private @Nullable SegmentTable written;
+
+    private boolean chainIsInterrupted;
     private long position;
     private long offset;
     private long syncedThrough;
@@ -43,12 +50,36 @@ final class SegmentScan {
     static SegmentScan through(
             long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
             throws IOException {
+        return new SegmentScan(segment, before).readThrough(lastIndex, directory, onBytesRead);
+    }
+
+    /** Also holds the file against what the running log knows of it. Another log's is one long hole. */
+    static SegmentScan of(
+            Catalog catalog, Segment segment, long lastIndex, @Nullable ChainHead before, LongConsumer onBytesRead)
+            throws IOException {
         var scan = new SegmentScan(segment, before);
+        SegmentTable tail = catalog.tail();
+        if (tail.segment().equals(segment)) scan.written = tail;
+        scan.readThrough(lastIndex, catalog.directory, onBytesRead);
+        if (scan.written != null) return scan;
+
+        boolean foreign = scan.brokenAtIndex != 0 && catalog.seals.at(lastIndex) != null;
+        if (scan.chain instanceof ChainHead end && catalog.seals.at(scan.table.lastIndex()) instanceof Long seal) {
+            foreign |= Seals.of(end) != seal;
+            if (!scan.chainIsInterrupted && scan.brokenAtIndex == 0) scan.table.proven();
+        }
+        if (!foreign) return scan;
+        var nothing = new SegmentScan(segment, null);
+        nothing.holes.add(Hole.allOf(segment, lastIndex));
+        return nothing;
+    }
+
+    private SegmentScan readThrough(long lastIndex, Path directory, LongConsumer onBytesRead) throws IOException {
         // A copy in the page cache would hide damage to the disk.
-        scan.read(() -> ReadAhead.pastTheCache(segment.file(directory), onBytesRead), lastIndex);
-        long next = scan.table.lastIndex() + 1;
-        if (next <= lastIndex) scan.holes.add(new Hole(next, lastIndex, scan.offset, Hole.OPEN));
-        return scan;
+        read(() -> ReadAhead.pastTheCache(segment.file(directory), onBytesRead), lastIndex);
+        long next = table.lastIndex() + 1;
+        if (next <= lastIndex) holes.add(new Hole(next, lastIndex, offset, Hole.OPEN));
+        return this;
     }
 
     SegmentTable table() {
@@ -63,6 +94,17 @@ final class SegmentScan {
     @Nullable
     ChainHead chainAtEnd() {
         return holes.isEmpty() || holes.getLast().endOffset() != Hole.OPEN ? chain : null;
+    }
+
+    /** For a finished segment without holes. */
+    boolean matchesSidecar(Path directory) throws IOException {
+        try {
+            return Arrays.equals(
+                    table.toSidecar(Seals.of(Objects.requireNonNull(chain))),
+                    Files.readAllBytes(segment.sidecar(directory)));
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 
     /** The highest entry that some record says had been synced. */
@@ -131,6 +173,7 @@ final class SegmentScan {
             for (long index = missing; index < next.index(); index++)
                 table.putUnknown(index, next.chain().position());
             chain = null;
+            chainIsInterrupted = true;
             offset = at;
             return true;
         }
@@ -142,6 +185,7 @@ final class SegmentScan {
         long end = at + header.recordBytes();
         long events = header.chain().position() - segment.firstPosition() + 1;
         return end <= Integer.MAX_VALUE
+                && (written == null || written.entry(header.index()) == Offsets.UNKNOWN || written.vouchesFor(header))
                 && header.index() - segment.firstIndex() <= at / RecordHeader.BYTES
                 && header.syncedThrough() < header.index()
                 && header.chain().position() >= position

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segment's offsets and terms in memory. Reads take no lock: those of published entries are ordered by the log's
+ * A segment's offsets, checksums and terms in memory. Reads take no lock: those of published entries are ordered by the log's
  * volatile tip, and one that races with a truncation or repair fails its verification and is tried again.
  */
 final class SegmentTable implements Offsets {
@@ -18,6 +18,9 @@ final class SegmentTable implements Offsets {
     private volatile int[] eventsThroughEntry = new int[INITIAL_CAPACITY];
     private volatile long[] terms = new long[INITIAL_CAPACITY];
     private volatile int[] eventOffsets = new int[INITIAL_CAPACITY];
+    private volatile int[] entryDigests = new int[INITIAL_CAPACITY];
+    private volatile int[] eventChecksums = new int[INITIAL_CAPACITY];
+    private volatile boolean proven;
     private volatile int entryCount;
     private volatile int eventCount;
 
@@ -29,21 +32,33 @@ final class SegmentTable implements Offsets {
         return segment;
     }
 
+    /** Whether it is known to describe this log's segment, and not just whatever file was there. */
+    boolean isProven() {
+        return proven;
+    }
+
+    SegmentTable proven() {
+        proven = true;
+        return this;
+    }
+
     /** Adds the next entry, or fills in a repaired one. Without {@code batch}, its events stay unknown. */
     synchronized void put(RecordHeader header, long offset, @Nullable Batch batch) {
         int events = eventsThrough(header.chain().position());
-        put(header.index(), Math.toIntExact(offset), header.fingerprint().term(), events);
+        put(header.index(), Math.toIntExact(offset), header.fingerprint().term(), header.digest(), events);
         if (batch == null) return;
         int[] target = eventOffsets;
+        int[] checksums = eventChecksums;
         int first = events - batch.eventCount();
         for (int i = 0; i < batch.eventCount(); i++) {
             target[first + i] = Math.toIntExact(offset + RecordHeader.BYTES + batch.offsetOfEvent(i));
+            checksums[first + i] = EventRecord.checksum(batch.bytes(), batch.offsetOfEvent(i));
         }
     }
 
     /** Adds an entry whose header is gone. The chain had reached {@code position} at most. */
     synchronized void putUnknown(long index, long position) {
-        put(index, UNKNOWN, 0, eventsThrough(position));
+        put(index, UNKNOWN, 0, 0, eventsThrough(position));
     }
 
     synchronized void truncateAfter(long index) {
@@ -66,8 +81,15 @@ final class SegmentTable implements Offsets {
     }
 
     @Override
+    public boolean vouchesFor(RecordHeader header) {
+        return holds(header.index()) && entryDigests[(int) (header.index() - segment.firstIndex())] == header.digest();
+    }
+
+    @Override
     public Extent event(long position) {
-        return new Extent(eventOffset(position), eventOffset(position + 1));
+        int offset = eventOffset(position);
+        int checksum = offset == UNKNOWN ? 0 : eventChecksums[(int) (position - segment.firstPosition())];
+        return new Extent(offset, eventOffset(position + 1), checksum);
     }
 
     @Override
@@ -84,27 +106,33 @@ final class SegmentTable implements Offsets {
     }
 
     /** The bytes of this segment's {@link Sidecar}. */
-    synchronized byte[] toSidecar() {
+    synchronized byte[] toSidecar(long seal) {
         var out = ByteBuffer.allocate(eventCount * Sidecar.EVENT_BYTES + entryCount * Sidecar.ENTRY_BYTES);
         var ints = out.asIntBuffer();
         int[] events = eventOffsets;
-        for (int i = 0; i < eventCount; i++) ints.put(Sidecar.scramble(events[i], segment.firstPosition() + i));
-        for (int i = 0; i < entryCount; i++) ints.put(entryOffsets[i]).put(eventsThroughEntry[i]);
+        for (int i = 0; i < eventCount; i++) ints.put(events[i]).put(Sidecar.mask(eventChecksums[i], seal));
+        for (int i = 0; i < entryCount; i++)
+            ints.put(entryOffsets[i]).put(eventsThroughEntry[i]).put(Sidecar.mask(entryDigests[i], seal));
         return out.array();
     }
 
-    private void put(long index, int offset, long term, int events) {
+    private void put(long index, int offset, long term, int digest, int events) {
         int slot = Math.toIntExact(index - segment.firstIndex());
         check(slot <= entryCount, "entry %d does not follow %d", index, lastIndex());
         if (slot == terms.length) {
             entryOffsets = Arrays.copyOf(entryOffsets, 2 * slot);
             eventsThroughEntry = Arrays.copyOf(eventsThroughEntry, 2 * slot);
+            entryDigests = Arrays.copyOf(entryDigests, 2 * slot);
             terms = Arrays.copyOf(terms, 2 * slot);
         }
-        if (events > eventOffsets.length) eventOffsets = Arrays.copyOf(eventOffsets, events + events / 2);
+        if (events > eventOffsets.length) {
+            eventOffsets = Arrays.copyOf(eventOffsets, events + events / 2);
+            eventChecksums = Arrays.copyOf(eventChecksums, events + events / 2);
+        }
         entryOffsets[slot] = offset;
         eventsThroughEntry[slot] = events;
         terms[slot] = term;
+        entryDigests[slot] = digest;
         if (events > eventCount) {
             Arrays.fill(eventOffsets, eventCount, events, UNKNOWN);
             eventCount = events;

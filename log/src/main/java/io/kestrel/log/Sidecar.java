@@ -5,24 +5,31 @@ import java.nio.channels.FileChannel;
 import java.util.Arrays;
 
 /**
- * A finished segment's offsets on disk: {@code eventOffset:4} for each event, then {@code offset:4 eventsThrough:4}
- * for each entry. It needs no checksum or version, because one that misleads is rebuilt from its segment.
+ * A finished segment's offsets on disk: {@code offset:4 checksum:4} for each event, then {@code offset:4 eventsThrough:4
+ * digest:4} for each entry. Checksums and digests are masked with the segment's {@linkplain Seals seal}, so another log's
+ * sidecar vouches for nothing. It needs no checksum or version of its own, because one that misleads is rebuilt.
  */
-record Sidecar(FileChannel file, Segment segment, Segment next) implements Offsets {
-    static final int EVENT_BYTES = 4;
-    static final int ENTRY_BYTES = 8;
+record Sidecar(FileChannel file, Segment segment, Segment next, long seal) implements Offsets {
+    static final int EVENT_BYTES = 8;
+    static final int ENTRY_BYTES = 12;
 
     @Override
     public int entry(long index) throws IOException {
-        return Bytes.getInt(pairAt(entryAt(index)), 0);
+        return intAt(entryAt(index));
+    }
+
+    @Override
+    public boolean vouchesFor(RecordHeader header) throws IOException {
+        return intAt(entryAt(header.index()) + 2 * Integer.BYTES) == mask(header.digest(), seal);
     }
 
     @Override
     public Extent event(long position) throws IOException {
-        byte[] pair = pairAt((position - segment.firstPosition()) * EVENT_BYTES);
+        byte[] bytes = bytesAt((position - segment.firstPosition()) * EVENT_BYTES, EVENT_BYTES + Integer.BYTES);
         return new Extent(
-                unscramble(Bytes.getInt(pair, 0), position),
-                unscramble(Bytes.getInt(pair, Integer.BYTES), position + 1));
+                Bytes.getInt(bytes, 0),
+                Bytes.getInt(bytes, EVENT_BYTES),
+                mask(Bytes.getInt(bytes, Integer.BYTES), seal));
     }
 
     @Override
@@ -31,29 +38,16 @@ record Sidecar(FileChannel file, Segment segment, Segment next) implements Offse
         long high = next.firstIndex() - 1;
         while (low < high) {
             long middle = (low + high) >>> 1;
-            int eventsThrough = Bytes.getInt(pairAt(entryAt(middle)), Integer.BYTES);
+            int eventsThrough = intAt(entryAt(middle) + Integer.BYTES);
             if (eventsThrough > position - segment.firstPosition()) high = middle;
             else low = middle + 1;
         }
         return low;
     }
 
-    /**
-     * A batch that did not chain holds intact events with the same positions as the real ones, often close by. Stored
-     * plainly, one flipped bit of an offset could lead to such an event. Scrambled, any damage gives a random offset, which
-     * protects as well as a checksum and takes no room. This is the inverse of MurmurHash3's final mix.
-     */
-    static int scramble(int offset, long position) {
-        int mixed = offset ^ Long.hashCode(position);
-        mixed = (mixed ^ (mixed >>> 16)) * 0x7ed1b41d;
-        mixed = (mixed ^ (mixed >>> 13) ^ (mixed >>> 26)) * 0xa5cb9243;
-        return mixed ^ (mixed >>> 16);
-    }
-
-    private static int unscramble(int stored, long position) {
-        int mixed = (stored ^ (stored >>> 16)) * 0x85ebca6b;
-        mixed = (mixed ^ (mixed >>> 13)) * 0xc2b2ae35;
-        return mixed ^ (mixed >>> 16) ^ Long.hashCode(position);
+    /** Its own inverse. */
+    static int mask(int checksum, long seal) {
+        return checksum ^ Long.hashCode(seal);
     }
 
     private long entryAt(long index) {
@@ -61,10 +55,14 @@ record Sidecar(FileChannel file, Segment segment, Segment next) implements Offse
         return events * EVENT_BYTES + (index - segment.firstIndex()) * ENTRY_BYTES;
     }
 
-    private byte[] pairAt(long offset) throws IOException {
-        byte[] pair = new byte[2 * Integer.BYTES];
-        Arrays.fill(pair, (byte) UNKNOWN);
-        Disk.read(file, offset, pair, 0);
-        return pair;
+    private int intAt(long offset) throws IOException {
+        return Bytes.getInt(bytesAt(offset, Integer.BYTES), 0);
+    }
+
+    private byte[] bytesAt(long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) UNKNOWN);
+        Disk.read(file, offset, bytes, 0);
+        return bytes;
     }
 }

@@ -24,6 +24,7 @@ final class SyncMark implements Closeable {
     private volatile long raised;
     private long settled = -1;
     private int nextSlot;
+    private boolean syncFailed;
 
     SyncMark(Path directory) throws IOException {
         file = Disk.openForWriting(directory.resolve(FILE));
@@ -44,13 +45,18 @@ final class SyncMark implements Closeable {
         writeSlot(LAZY_SLOT, index);
     }
 
-    /** Makes the mark as it now is survive a power loss. Appends do not wait for this. */
-    synchronized void settle() throws IOException {
+    /** Makes the mark as it now is survive a power loss. Returns false if the disk is too full for that. */
+    synchronized boolean settle() throws IOException {
+        if (syncFailed) throw new IOException("an earlier sync of the mark failed");
         long index = raised;
-        if (index == settled || !writeSlot(nextSlot, index)) return;
+        if (index == settled) return true;
+        if (!writeSlot(nextSlot, index)) return false;
+        syncFailed = true;
         file.force(false);
+        syncFailed = false;
         settled = index;
         nextSlot = nextSlot == 1 ? 2 : 1;
+        return true;
     }
 
     /** Must be durable before entries are dropped, or their absence would look like a loss. */

@@ -124,7 +124,7 @@ final class ExpectedLog {
         return damaged;
     }
 
-    private static int rightOrDamaged(Object expected, Supplier<Object> read) {
+    static int rightOrDamaged(Object expected, Supplier<Object> read) {
         try {
             same(expected, read.get());
             return 0;

@@ -32,6 +32,9 @@ final class LogSimulation {
     private final LogOptions options;
     private final ExpectedLog expected;
 
+    /** Then there is no blind spot: whatever is gone is reported. */
+    private final boolean witnessesEveryWrite;
+
     /** For each entry, the last one acknowledged before it was written. */
     private final Map<Long, Long> acknowledgedBefore = new HashMap<>();
 
@@ -44,7 +47,8 @@ final class LogSimulation {
     private boolean mayHaveVanished;
     private boolean mayReportLoss;
 
-    LogSimulation(long seed) {
+    LogSimulation(long seed, boolean witnessesEveryWrite) {
+        this.witnessesEveryWrite = witnessesEveryWrite;
         random = new SplittableRandom(seed);
         disk = new MemoryDisk(random.split());
         directory = disk.path("/log");
@@ -74,7 +78,7 @@ final class LogSimulation {
             disk.calm();
             if (random.nextBoolean()) {
                 disk.losePower();
-                if (mayHaveVanished) acknowledged = Math.min(acknowledged, settled);
+                if (mayHaveVanished && !witnessesEveryWrite) acknowledged = Math.min(acknowledged, settled);
             }
         }
         start();
@@ -100,6 +104,7 @@ final class LogSimulation {
 
     private SegmentLog start() {
         SegmentLog log = SegmentLog.openUnwatched(directory, options);
+        log.witnessEveryWriteWhile(() -> witnessesEveryWrite);
         if (log.recovery().mayHaveLostAcknowledgedData()) {
             assertThat(mayReportLoss)
                     .as("a loss is reported only if there was one")
@@ -163,9 +168,10 @@ final class LogSimulation {
         if (afterPowerLoss) {
             // The one blind spot: a bit flipped in the very last write looks like a write that the power loss tore.
             disk.losePower();
-            acknowledged = acknowledgedBefore.getOrDefault(acknowledged, 0L);
+            if (!witnessesEveryWrite) acknowledged = acknowledgedBefore.getOrDefault(acknowledged, 0L);
         }
-        damage(afterPowerLoss ? 1 : 1 + random.nextInt(3), afterPowerLoss);
+        boolean oneBit = afterPowerLoss && !witnessesEveryWrite;
+        damage(oneBit ? 1 : 1 + random.nextInt(3), oneBit);
     }
 
     private void damage(int times, boolean onlyBits) {
@@ -173,7 +179,8 @@ final class LogSimulation {
         mayReportLoss = true;
         for (int i = 0; i < times; i++) {
             List<Path> files = disk.filesIn(directory).stream()
-                    .filter(file -> file.toString().contains("-"))
+                    .filter(file ->
+                            file.toString().contains("-") || file.toString().endsWith("/seals"))
                     .toList();
             if (files.isEmpty()) return;
             Path file = random.nextInt(3) == 0 ? files.getLast() : files.get(random.nextInt(files.size()));

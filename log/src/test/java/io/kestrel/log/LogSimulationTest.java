@@ -12,7 +12,8 @@ class LogSimulationTest {
         long count = Long.getLong("seeds", Long.getLong("seed") == null ? 2000 : 1);
         for (long seed = first; seed < first + count; seed++) {
             try {
-                new LogSimulation(seed).run();
+                new LogSimulation(seed, false).run();
+                new LogSimulation(seed, true).run();
             } catch (RuntimeException | AssertionError e) {
                 throw new AssertionError(
                         "Replay with: mvn -pl log -am test -Dtest=LogSimulationTest -Dseed=" + seed, e);
@@ -24,7 +25,7 @@ class LogSimulationTest {
     void theSimulationNoticesEntriesThatWereNeverSynced() {
         assertThatThrownBy(() -> {
                     for (long seed = 0; seed < 20; seed++)
-                        new LogSimulation(seed).onADiskThatIgnoresSyncs().run();
+                        new LogSimulation(seed, false).onADiskThatIgnoresSyncs().run();
                 })
                 .isInstanceOf(AssertionError.class);
     }

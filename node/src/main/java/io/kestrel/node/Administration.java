@@ -24,8 +24,11 @@ public interface Administration {
     /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
     CompletableFuture<Void> transferLeadership(@Nullable String id);
 
-    /** The operator's word that this node's disk holds everything it ever acknowledged. */
-    CompletableFuture<Void> vouch();
+    /**
+     * The operator's word that this node's disk holds everything it ever acknowledged. A node that knows better refuses,
+     * and says what is at stake, unless {@code acceptLoss}.
+     */
+    CompletableFuture<Void> vouch(boolean acceptLoss);
 
     /** Reads all of this node's data now, repairs what it can, and compares its hash chain with the other voters'. */
     CompletableFuture<Verification> verify();

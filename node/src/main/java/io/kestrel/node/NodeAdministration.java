@@ -37,8 +37,8 @@ record NodeAdministration(Supplier<Assembly> assembly, Path folder) implements A
     }
 
     @Override
-    public CompletableFuture<Void> vouch() {
-        return consensus().vouch();
+    public CompletableFuture<Void> vouch(boolean acceptLoss) {
+        return consensus().vouch(acceptLoss);
     }
 
     @Override

@@ -183,7 +183,7 @@ final class ScriptedConsensus implements Consensus {
     }
 
     @Override
-    public CompletableFuture<Void> vouch() {
+    public CompletableFuture<Void> vouch(boolean acceptLoss) {
         return notScripted();
     }
 

@@ -8,6 +8,7 @@ import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.cli.Output;
 import io.kestrel.cli.Table;
+import io.kestrel.client.Admin;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -111,11 +113,16 @@ public final class MemberCommand {
             @Parameters(paramLabel = "ID", arity = "0..1", description = "Default: the one node given with --connect.")
                     @Nullable
                     String named,
+            @Option(
+                            names = "--accept-loss",
+                            description = "Also if the node knows that it has lost data. A last resort.")
+                    boolean acceptLoss,
             @Mixin Connection connection,
             @Mixin Output output) {
         Survey survey = Survey.of(connection);
         String id = named != null ? named : theOneNodeAt(connection.addresses(), survey);
-        new Operator(connection, output).ask(survey, id, "vouching for " + id, admin -> admin.vouch());
+        new Operator(connection, output)
+                .ask(survey, id, "vouching for " + id, acceptLoss ? Admin::vouchAcceptingLoss : Admin::vouch);
         done(output, id + "'s disk is trusted.");
     }
 

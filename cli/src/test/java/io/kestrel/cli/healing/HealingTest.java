@@ -16,7 +16,6 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -154,21 +153,54 @@ class HealingTest {
     }
 
     @Test
-    void aSegmentFromAnotherHistoryInTheMiddleOfALogIsFound() throws IOException {
+    void aSegmentFromAnotherHistoryInTheMiddleOfALogIsNeverServedAndIsReplaced() throws IOException {
         LocalNode odd = cluster.followers().getFirst();
         odd.stop();
-        var vandal = new Vandal(odd);
-        Path log = odd.dataDir().resolve("log");
-        Folders.copy(log, dir.resolve("original"));
-        vandal.forgeFrom(2);
-        Path forged = vandal.segments().getFirst();
-        Files.copy(forged, dir.resolve("original").resolve(forged.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-        Folders.delete(log);
-        Folders.copy(dir.resolve("original"), log);
+        swapIn(forgedCopyOfTheLog(odd), odd, 0);
         assertThat(verify(odd.dataDir().toString()).output()).contains("the hash chain breaks");
 
         odd.start();
+        awaitEverySaleOn(List.of(odd));
+        odd.await("the forgery to be replaced", status -> count(status, "repairedEntries") > 0);
+        assertThat(new Vandal(odd).files("log/damaged", "")).isNotEmpty();
+        assertAllSound();
+    }
+
+    @Test
+    void withoutItsSealsANodeAsksTheVotersWhichSideOfABreakIsWrong() throws IOException {
+        LocalNode odd = cluster.followers().getFirst();
+        odd.stop();
+        swapIn(forgedCopyOfTheLog(odd), odd, 0);
+        Files.delete(odd.dataDir().resolve("log/seals"));
+
+        odd.start();
+        awaitEverySaleOn(List.of(odd));
         odd.await("the forgery to be set aside", status -> count(status, "suffixesSetAside") == 1);
+        assertAllSound();
+    }
+
+    @Test
+    void aLastSegmentFromAnotherHistoryIsNeverServed() throws IOException {
+        LocalNode odd = cluster.followers().getFirst();
+        odd.stop();
+        swapIn(forgedCopyOfTheLog(odd), odd, new Vandal(odd).segments().size() - 1);
+
+        odd.start();
+        awaitEverySaleOn(List.of(odd));
+        assertAllSound();
+    }
+
+    @Test
+    void segmentsOverwrittenUnderARunningNodeAreNeverServed() throws IOException {
+        LocalNode odd = cluster.followers().getFirst();
+        odd.stop();
+        Path forged = forgedCopyOfTheLog(odd);
+        odd.start();
+        awaitEverySaleOn(List.of(odd));
+
+        for (int segment = 0; segment < 3; segment++) swapIn(forged, odd, segment);
+        awaitEverySaleOn(List.of(odd));
+        odd.await("the forgery to be replaced", status -> count(status, "repairedEntries") > 0);
         awaitEverySaleOn(List.of(odd));
         assertAllSound();
     }
@@ -224,6 +256,21 @@ class HealingTest {
         Verified online = verify("--connect", String.join(",", cluster.grpcAddresses()));
         assertThat(online.exitCode()).isOne();
         assertThat(online.output()).contains("NOT SOUND");
+    }
+
+    private Path forgedCopyOfTheLog(LocalNode stopped) throws IOException {
+        Path log = stopped.dataDir().resolve("log");
+        Folders.copy(log, dir.resolve("original"));
+        new Vandal(stopped).forgeFrom(2);
+        Path forged = Files.move(log, dir.resolve("forged"));
+        Files.move(dir.resolve("original"), log);
+        return forged;
+    }
+
+    /** Into the very file, which the node may have open. */
+    private static void swapIn(Path forgedLog, LocalNode node, int number) throws IOException {
+        Path segment = new Vandal(node).segments().get(number);
+        Files.write(segment, Files.readAllBytes(forgedLog.resolve(segment.getFileName())));
     }
 
     private void sell(int seats) {

@@ -86,6 +86,13 @@ class RejoinTest extends RealProcessTest {
         assertThat(kestrel("init").exitCode())
                 .as("founding anew over a surviving disk")
                 .isNotZero();
+
+        assertThat(kestrel("member", "vouch", "n1").endedWith(ExitCode.INVALID).err())
+                .contains("after position 0 can be lost", "n3 holds", "entries more", "--accept-loss");
+        kestrel("member", "vouch", "n3").succeeded();
+        nothingIsServedBy(cluster.nodes());
+        kestrel("member", "vouch", "n1", "--accept-loss").succeeded();
+        assertThat(client().append(sale("A1", "bo"))).isInstanceOf(AppendResult.Conflict.class);
     }
 
     @Test

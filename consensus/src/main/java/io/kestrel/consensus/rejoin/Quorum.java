@@ -26,6 +26,11 @@ public record Quorum(int rollbackTolerance) {
         return Math.min(rollbackTolerance, Math.max(0, voters - 1) / 2);
     }
 
+    public boolean toleratesARollbackAmong(Voters voters) {
+        return toleranceAmong(voters.current().size()) > 0
+                && (!voters.isChanging() || toleranceAmong(voters.outgoing().size()) > 0);
+    }
+
     private boolean reachedIn(List<String> group, Function<String, @Nullable Standing> replies) {
         int trusted = 0;
         int doubtful = 0;

@@ -35,7 +35,7 @@ final class AdminService {
                         AdminGrpc.getTransferLeaderMethod(),
                         (request, _) ->
                                 done(admin.transferLeadership(request.getId().isEmpty() ? null : request.getId())))
-                .unary(AdminGrpc.getVouchMethod(), (_, _) -> done(admin.vouch()))
+                .unary(AdminGrpc.getVouchMethod(), (request, _) -> done(admin.vouch(request.getAcceptLoss())))
                 .unary(
                         AdminGrpc.getVerifyMethod(),
                         (_, _) -> StatusWire.toWire(DeclinedException.await(admin.verify())))

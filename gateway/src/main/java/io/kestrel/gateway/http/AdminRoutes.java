@@ -40,7 +40,18 @@ final class AdminRoutes {
                         "peer"),
                 step("remove-voter", given -> admin.removeVoter(required(given, "id")), "id"),
                 step("transfer-leader", given -> admin.transferLeadership(given.get("id")), "id"),
-                step("vouch", _ -> admin.vouch()));
+                Route.post(
+                        "/v1/admin/vouch",
+                        (request, _, response) -> done(admin.vouch(acceptsLoss(request)), response)));
+    }
+
+    private static boolean acceptsLoss(Request request) {
+        return request.hasBody()
+                && request.json(in -> {
+                    boolean accepts = false;
+                    for (String _ : in.fields("acceptLoss")) accepts = in.flag();
+                    return accepts;
+                });
     }
 
     private static void cluster(List<NodeStatus> nodes, Response response) {
@@ -71,10 +82,14 @@ final class AdminRoutes {
 
     private static Route step(
             String name, Function<Map<String, String>, CompletableFuture<Void>> action, String... fields) {
-        return Route.post("/v1/admin/" + name, (request, _, response) -> {
-            DeclinedException.await(action.apply(arguments(request, fields)));
-            response.json(out -> out.object(() -> {}));
-        });
+        return Route.post(
+                "/v1/admin/" + name,
+                (request, _, response) -> done(action.apply(arguments(request, fields)), response));
+    }
+
+    private static void done(CompletableFuture<Void> step, Response response) {
+        DeclinedException.await(step);
+        response.json(out -> out.object(() -> {}));
     }
 
     private static Map<String, String> arguments(Request request, String... fields) {

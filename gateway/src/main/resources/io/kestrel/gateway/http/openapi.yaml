@@ -213,6 +213,9 @@ paths:
     post:
       operationId: vouch
       summary: Give your word that this node's disk holds everything it ever acknowledged
+      description: A node that knows it has lost data refuses, and says what is at stake, unless acceptLoss is true.
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {acceptLoss: {type: boolean}}}}}
       responses:
         "200": {description: Done.}
         default: {$ref: "#/components/responses/Failure"}

@@ -184,7 +184,7 @@ public final class ReadReplica implements Consensus {
     }
 
     @Override
-    public CompletableFuture<Void> vouch() {
+    public CompletableFuture<Void> vouch(boolean acceptLoss) {
         return onlyOnVoters();
     }
 

@@ -1,0 +1,105 @@
+package io.kestrel.log;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A digest of the chain at the end of each finished segment, by the index of its last entry. It is what tells this
+ * log's segment from another with the same name and good checksums.
+ *
+ * <p>Trust flows back from the last segment, which is compared with the other replicas': a segment's first record gives
+ * the seal of the one before. The file only saves that walk. It was written by one history, so once one of its seals has
+ * been reached by walking, all the earlier ones hold too.
+ */
+final class Seals {
+    private static final Logger LOG = LoggerFactory.getLogger(Seals.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final int SEAL_BYTES = 2 * Long.BYTES;
+
+    private final CheckedFile file;
+    private final NavigableMap<Long, Long> trusted = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Long> unconfirmed = new TreeMap<>();
+    private boolean changed;
+
+    Seals(Path directory, Segment tail) {
+        file = new CheckedFile(directory.resolve("seals"), FORMAT_VERSION);
+        try {
+            var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
+            while (in.remaining() >= SEAL_BYTES) unconfirmed.put(in.getLong(), in.getLong());
+        } catch (DamagedFileException e) {
+            LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
+        }
+        unconfirmed.tailMap(tail.firstIndex()).clear();
+    }
+
+    static long of(ChainHead chain) {
+        return of(chain.position(), chain.hash());
+    }
+
+    static long of(long position, ChainHash hash) {
+        return hash.high() ^ position;
+    }
+
+    /** Null unless a segment is known to have ended with that entry. */
+    @Nullable
+    Long at(long index) {
+        return trusted.get(index);
+    }
+
+    synchronized void add(long index, long seal) {
+        trusted.put(index, seal);
+        changed = true;
+    }
+
+    /** Returns whether the file has this seal too, in which case it is believed up to there. */
+    synchronized boolean confirm(long index, long seal) {
+        boolean agrees = Objects.equals(unconfirmed.get(index), seal);
+        if (agrees) trusted.putAll(unconfirmed.headMap(index, true));
+        unconfirmed.tailMap(agrees ? 0 : index).clear();
+        return agrees;
+    }
+
+    synchronized boolean awaitConfirmation() {
+        return !unconfirmed.isEmpty();
+    }
+
+    synchronized void dropAfter(long index) {
+        trusted.tailMap(index, false).clear();
+        unconfirmed.tailMap(index, false).clear();
+    }
+
+    /** Nothing waits for this, and a full disk only puts it off. One thread at a time. */
+    void save() throws IOException {
+        byte[] content = takeChanges();
+        if (content == null) return;
+        try {
+            file.write(content);
+        } catch (UncheckedIOException e) {
+            IOException cause = Objects.requireNonNull(e.getCause());
+            if (!Disk.isFull(cause)) throw cause;
+            synchronized (this) {
+                changed = true;
+            }
+        }
+    }
+
+    /** Null if there are none, or while the file still holds seals that may turn out to be good. */
+    private synchronized byte @Nullable [] takeChanges() {
+        if (!changed || awaitConfirmation()) return null;
+        changed = false;
+        var out = ByteBuffer.allocate(trusted.size() * SEAL_BYTES);
+        for (Map.Entry<Long, Long> seal : trusted.entrySet())
+            out.putLong(seal.getKey()).putLong(seal.getValue());
+        return out.array();
+    }
+}

@@ -1,0 +1,197 @@
+package io.kestrel.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.model.Event;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Files of another log, with good checksums and the same names, turn up among this one's. */
+class SwappedSegmentTest {
+    private static final int ENTRIES = 60;
+    private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(1500);
+
+    /** {@code -Dseed=N} replays one. */
+    @Test
+    void theyAreNeverReadAndAreReplacedFromAPeer() throws IOException {
+        long first = Long.getLong("seed", 0);
+        for (long seed = first; seed < (Long.getLong("seed") == null ? 1500 : first + 1); seed++) {
+            try {
+                new Swap(seed).run();
+            } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError("Replay with -Dtest=SwappedSegmentTest -Dseed=" + seed, e);
+            }
+        }
+    }
+
+    @Test
+    void theOldestEventIsProvenWithoutWalkingTheLog() {
+        var disk = new MemoryDisk(new SplittableRandom(1));
+        try (var log = SegmentLog.openUnwatched(disk.path("/log"), OPTIONS)) {
+            log.append(new ExpectedLog(ChainHead.EMPTY, new SplittableRandom(1)).grow(2000));
+        }
+        int segments = disk.filesIn(disk.path("/log")).size() / 2;
+        try (var log = SegmentLog.openUnwatched(disk.path("/log"), OPTIONS)) {
+            log.event(1);
+            assertThat(disk.openFiles()).isLessThan(6);
+            assertThat(disk.bytesRead()).isLessThan(20L * segments + 8L * OPTIONS.segmentBytes());
+        }
+    }
+
+    /** One event an entry. From {@code forkIndex} on, the events say {@code word} instead of "ours". */
+    private static List<LogEntry> history(long forkIndex, String word) {
+        List<LogEntry> entries = new ArrayList<>();
+        ChainHead head = ChainHead.EMPTY;
+        for (long index = 1; index <= ENTRIES; index++) {
+            Event event = Event.of("Sold").withData(index < forkIndex ? "ours" : word);
+            Batch batch = Batch.seal(head, 1, index, List.of(EncodedAppend.of("key", List.of(event))));
+            entries.add(new LogEntry(index, 1, LogEntry.Kind.BATCH, batch.bytes()));
+            head = batch.head();
+        }
+        return entries;
+    }
+
+    private static final class Swap {
+        private final List<LogEntry> ours = history(Long.MAX_VALUE, "");
+        private final SplittableRandom random;
+        private final MemoryDisk disk;
+        private final Path folder;
+        private final Path other;
+
+        Swap(long seed) {
+            random = new SplittableRandom(seed);
+            disk = new MemoryDisk(random.split());
+            folder = disk.path("/log");
+            other = disk.path("/other");
+        }
+
+        void run() throws IOException {
+            // Equal sizes give every file the same name and offsets. Otherwise only the first has a namesake.
+            String word =
+                    List.of("fake", "fake", "fake", "f", "fake".repeat(30)).get(random.nextInt(5));
+            write(other, history(1 + random.nextInt(word.length() == 4 ? ENTRIES / 2 : 3), word));
+            write(folder, ours);
+            boolean running = random.nextBoolean();
+            boolean sealsGone = random.nextInt(4) == 0;
+            if (sealsGone && random.nextBoolean()) Files.delete(folder.resolve("seals"));
+            else if (sealsGone) copy("seals");
+
+            boolean swapped = !running && swapSome(false);
+            try (var peer = opened(disk.path("/peer"), ours);
+                    var log = SegmentLog.openUnwatched(folder, OPTIONS.withOpenFiles(2 + random.nextInt(40)))) {
+                if (running) {
+                    if (random.nextBoolean())
+                        assertThat(refusedReads(log, true)).isZero();
+                    swapped = swapSome(true);
+                }
+                if (random.nextBoolean()) refusedReads(log, !sealsGone);
+                if (!sealsGone) assertNothingForeignIsPassedOn(log);
+                heal(log, peer);
+
+                if (log.repair().brokenAtIndex() != 0) {
+                    assertThat(sealsGone)
+                            .as("only without seals is it left to the voters")
+                            .isTrue();
+                    refusedReads(log, false);
+                    return;
+                }
+                assertThat(refusedReads(log, true)).isZero();
+                assertThat(log.repair().damagedSegments()).isEmpty();
+                if (swapped) assertThat(disk.filesIn(folder.resolve("damaged"))).isNotEmpty();
+            }
+            assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
+        }
+
+        /** A stopped node's last segment is not swapped: only comparing chains with other nodes can show that. */
+        private boolean swapSome(boolean running) throws IOException {
+            List<Segment> segments = Catalog.list(folder, ChainHead.EMPTY);
+            int candidates = segments.size() - (running ? 0 : 1);
+            int from = random.nextBoolean() ? 0 : random.nextInt(candidates);
+            boolean swapped = false;
+            for (Segment segment : segments.subList(from, random.nextInt(from, candidates) + 1)) {
+                if (!Files.exists(segment.file(other))) continue;
+                swapped |= copy(String.valueOf(segment.file(other).getFileName()));
+                if (!Files.exists(segment.sidecar(folder))) continue;
+                switch (random.nextInt(3)) {
+                    case 0 -> copy(String.valueOf(segment.sidecar(other).getFileName()));
+                    case 1 -> Files.delete(segment.sidecar(folder));
+                    default -> {}
+                }
+            }
+            return swapped;
+        }
+
+        /** Into the open file, as {@code cp} does, or as a new one, as {@code mv} does. Returns whether they differ. */
+        private boolean copy(String name) throws IOException {
+            byte[] theirs = Files.readAllBytes(other.resolve(name));
+            boolean differs = !Arrays.equals(theirs, Files.readAllBytes(folder.resolve(name)));
+            if (random.nextBoolean()) {
+                Files.delete(folder.resolve(name));
+                Disk.openForWriting(folder.resolve(name)).close();
+            }
+            disk.tamper(folder.resolve(name), _ -> theirs);
+            return differs;
+        }
+
+        private void heal(SegmentLog log, SegmentLog peer) {
+            for (int round = 0; round < 2; round++) {
+                for (long index = 1; index <= ENTRIES; )
+                    index = log.repair().scrub(index, _ -> {}).lastIndex() + 1;
+                for (long segment : log.repair().damagedSegments())
+                    log.repair().repair(segment, (a, b, anchor) -> peer.repair().entriesFor(a, b, anchor, 500));
+            }
+        }
+
+        private void assertNothingForeignIsPassedOn(SegmentLog log) {
+            long first = 1L + random.nextInt(ENTRIES);
+            for (LogEntry entry : log.repair().entriesFor(first, ENTRIES, log.fingerprintAt(ENTRIES), 1 << 20))
+                assertThat(entry).isEqualTo(ours.get((int) entry.index() - 1));
+        }
+
+        /** Every read must be right or refused. */
+        private long refusedReads(SegmentLog log, boolean asRaftToo) {
+            BatchCursor cursor = log.batchesFrom(1);
+            long refused = 0;
+            for (int i = 0; i < ENTRIES && refused == 0; i++)
+                refused += refused(
+                        () -> Objects.requireNonNull(cursor.next()).hash(),
+                        batch(i + 1).hash());
+            return refused
+                    + LongStream.rangeClosed(1, ENTRIES)
+                            .map(at -> refused(() -> log.event(at), batch(at).event(at))
+                                    + refused(
+                                            () -> log.batchAt(at).hash(),
+                                            batch(at).hash())
+                                    + (asRaftToo ? refused(() -> log.entry(at), ours.get((int) at - 1)) : 0))
+                            .sum();
+        }
+
+        private Batch batch(long position) {
+            return Batch.parseChecksummed(ours.get((int) position - 1).payload());
+        }
+
+        private static int refused(Supplier<Object> read, Object expected) {
+            return ExpectedLog.rightOrDamaged(expected, read);
+        }
+
+        private static void write(Path directory, List<LogEntry> entries) {
+            opened(directory, entries).close();
+        }
+
+        private static SegmentLog opened(Path directory, List<LogEntry> entries) {
+            var log = SegmentLog.openUnwatched(directory, OPTIONS);
+            log.append(entries);
+            return log;
+        }
+    }
+}
