@@ -1,5 +1,7 @@
 package io.kestrel.lab.check;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -14,7 +16,10 @@ import java.util.zip.GZIPInputStream;
 record History(Path folder) {
     static final String LOG_FILE = "log.jsonl.gz";
     static final String CALLS_PREFIX = "calls-";
-    static final ObjectMapper JSON = new ObjectMapper();
+    /** By default each thread keeps buffers of its own, and here each errand is a thread. */
+    static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
+            .build());
 
     void forEachLogged(Consumer<Fact.Logged> action) {
         read(folder.resolve(LOG_FILE), fact -> action.accept((Fact.Logged) fact));

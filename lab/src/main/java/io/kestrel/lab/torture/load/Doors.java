@@ -80,6 +80,7 @@ final class Doors implements AutoCloseable {
     public void close() {
         clients.forEach(door -> door.client().close());
         direct.values().forEach(doors -> doors.forEach(door -> door.handle().close()));
+        http.forEach(HttpDoor::closeIdleConnections);
         runtime.close();
     }
 }

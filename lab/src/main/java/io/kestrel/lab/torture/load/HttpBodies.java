@@ -1,5 +1,7 @@
 package io.kestrel.lab.torture.load;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.model.Append;
@@ -28,7 +30,10 @@ import java.util.stream.Collectors;
 
 /** The JSON of the HTTP routes, as any user would write it: with none of the server's code. */
 final class HttpBodies {
-    static final ObjectMapper JSON = new ObjectMapper();
+    /** By default each thread keeps buffers of its own, and here each errand is a thread. */
+    static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
+            .build());
 
     private HttpBodies() {}
 

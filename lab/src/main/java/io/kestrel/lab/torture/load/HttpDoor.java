@@ -20,11 +20,29 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** One attempt on one node over HTTP. It waits well past the deadline, so that it is the node that must keep it. */
-record HttpDoor(String node, String address, Keyring keys) implements Door {
+final class HttpDoor implements Door {
     private static final Duration OVERTIME = Duration.ofSeconds(6);
+
+    private final String node;
+    private final String address;
+    private final Keyring keys;
+    private final Deque<HttpLine> idle = new ConcurrentLinkedDeque<>();
+
+    HttpDoor(String node, String address, Keyring keys) {
+        this.node = node;
+        this.address = address;
+        this.keys = keys;
+    }
+
+    @Override
+    public String node() {
+        return node;
+    }
 
     @Override
     public Call.Route route() {
@@ -63,8 +81,8 @@ record HttpDoor(String node, String address, Keyring keys) implements Door {
     public KeyLookup lookUp(String key, Consistency consistency, Duration timeout) {
         String reach = consistency instanceof Consistency.AtLeast(Position position) ? "&atLeast=" + position : "";
         try {
-            JsonNode answer = requireSuccess(
-                    send(request("lookup", "&key=" + URLEncoder.encode(key, StandardCharsets.UTF_8) + reach, timeout)));
+            String parameters = "&key=" + URLEncoder.encode(key, StandardCharsets.UTF_8) + reach;
+            JsonNode answer = requireSuccess(send("GET", target("lookup", parameters, timeout), new byte[0], timeout));
             return new KeyLookup(
                     HttpBodies.position(answer, "head"),
                     answer.get("committed").asBoolean() ? HttpBodies.toCommitted(answer) : null);
@@ -76,32 +94,38 @@ record HttpDoor(String node, String address, Keyring keys) implements Door {
     @Override
     public Feed subscribe(Query query, Position after) {
         String json = HttpBodies.JSON.valueToTree(HttpBodies.query(query)).toString();
-        HttpRequest request = request(
-                        "subscribe", "&query=" + URLEncoder.encode(json, StandardCharsets.UTF_8), Calls.TIMEOUT)
+        String target = target("subscribe", "&query=" + URLEncoder.encode(json, StandardCharsets.UTF_8), Calls.TIMEOUT);
+        HttpRequest request = keys.request(address + target)
+                .timeout(Calls.TIMEOUT.plus(OVERTIME))
                 .header("Last-Event-ID", after.toString())
                 .build();
         return EventSource.feed(keys.http().sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()));
     }
 
+    void closeIdleConnections() {
+        while (idle.poll() instanceof HttpLine line) line.close();
+    }
+
     private JsonNode post(String route, Object body, Duration timeout) throws IOException {
-        return send(request(route, "", timeout)
-                .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(HttpBodies.JSON.writeValueAsBytes(body))));
+        return send("POST", target(route, "", timeout), HttpBodies.JSON.writeValueAsBytes(body), timeout);
     }
 
-    private HttpRequest.Builder request(String route, String parameters, Duration timeout) {
-        return keys.request("%s/v1/%s?timeoutMillis=%d%s".formatted(address, route, timeout.toMillis(), parameters))
-                .timeout(timeout.plus(OVERTIME));
+    private static String target(String route, String parameters, Duration timeout) {
+        return "/v1/" + route + "?timeoutMillis=" + timeout.toMillis() + parameters;
     }
 
-    private JsonNode send(HttpRequest.Builder request) throws IOException {
+    private JsonNode send(String method, String target, byte[] body, Duration timeout) throws IOException {
+        Duration patience = timeout.plus(OVERTIME);
+        HttpLine line = idle.poll() instanceof HttpLine used ? used : HttpLine.open(address, keys, patience);
         try {
-            return HttpBodies.JSON.readTree(keys.http()
-                    .send(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-                    .body());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted", e);
+            JsonNode answer = HttpBodies.JSON.readTree(line.ask(method, target, body, patience));
+            idle.push(line);
+            return answer;
+        } catch (IOException e) {
+            line.close();
+            // The node has probably gone, and taken the others with it.
+            closeIdleConnections();
+            throw e;
         }
     }
 

@@ -3,6 +3,9 @@ package io.kestrel.lab.torture.load;
 import io.kestrel.client.Credentials;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.secrets.Secrets;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -40,6 +43,16 @@ public final class Keyring {
 
     HttpClient http() {
         return http;
+    }
+
+    /** The handshake is part of the first request. */
+    Socket secure(Socket plain, InetSocketAddress node) throws IOException {
+        if (token == null) return plain;
+        return http.sslContext().getSocketFactory().createSocket(plain, node.getHostString(), node.getPort(), true);
+    }
+
+    String header() {
+        return token == null ? "" : "Authorization: Bearer " + token + "\r\n";
     }
 
     HttpRequest.Builder request(String addressAndPath) {
