@@ -27,6 +27,9 @@ final class Members {
     private final Map<String, Node> nodes = new LinkedHashMap<>();
     private List<Node> snapshot = List.of();
     private @Nullable Node leader;
+    /** Named by our last leader as it left. A node that stands for election holds appends until it has won. */
+    private @Nullable Node heir;
+
     private @Nullable Node reader;
     private @Nullable Node replicaReader;
     private long term;
@@ -59,6 +62,8 @@ final class Members {
     @Nullable
     Node forAppends() {
         if (leader != null && leader.hasFailed()) leader = null;
+        if (heir != null && (heir.hasFailed() || !heir.isResponsive())) heir = null;
+        if (heir != null) return heir;
         return leader != null && leader.isResponsive() ? leader : forReads();
     }
 
@@ -129,8 +134,11 @@ final class Members {
     boolean learn(Node node, Wire.Replies replies) {
         if (replies.getMembersChanged()) refreshAtTick = 0;
         if (replies.hasLeader()) {
-            if (node.equals(leader)) leader = null;
             String address = replies.getLeader().getGrpcAddress();
+            if (node.equals(leader)) {
+                leader = null;
+                heir = nodes.get(address);
+            }
             if (!address.isEmpty() && (leader == null || !leader.address.equals(address))) ping(at(address));
         } else if (leader != null && !node.equals(leader) && !replies.getPong().getIsLeader()) {
             // It has lost the leader that we still have. It would answer reads that may lag, and lag for ever.
@@ -140,7 +148,7 @@ final class Members {
         if (!replies.hasPong()) return false;
         Wire.Pong pong = replies.getPong();
         if (!pong.getReady()) node.shun(INCOMPLETE_REFRESH_TICKS);
-        if (!pong.getIsLeader() || !pong.getReady()) {
+        if (!pong.getIsLeader() || !pong.getReady() || replies.hasLeader()) {
             if (node.equals(leader)) leader = null;
             return false;
         }
@@ -148,6 +156,7 @@ final class Members {
         boolean isNew = pong.getTerm() > term;
         if (node.equals(reader) && !node.equals(leader)) reconsiderReader();
         leader = node;
+        heir = null;
         term = pong.getTerm();
         return isNew;
     }
@@ -227,6 +236,7 @@ final class Members {
     }
 
     private void forget(Node node, String why) {
+        if (node.equals(heir)) heir = null;
         nodes.remove(node.address);
         snapshot = List.copyOf(nodes.values());
         node.close(why);

@@ -49,6 +49,18 @@ class AppendTest {
     }
 
     @Test
+    void goesStraightToTheSuccessorThatItsLeaderNames() {
+        KestrelClient client = cluster.connectAndSettle();
+        cluster.nodes.get(0).heir = cluster.nodes.get(2);
+        cluster.nodes.get(2).standing = true;
+
+        for (int i = 0; i < 3; i++) client.append(Append.of(Event.of("Viewed")));
+
+        assertThat(cluster.nodes.get(1).appends).hasValue(0);
+        assertThat(cluster.nodes.get(2).appends).hasValueGreaterThanOrEqualTo(2);
+    }
+
+    @Test
     void settlesUnknownBySendingTheVerySameRequest() {
         cluster.onAppend = group -> {
             cluster.onAppend = cluster.log::append;

@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link FakeCluster}. */
 final class FakeNode extends StoreGrpc.StoreImplBase {
@@ -42,6 +43,10 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
 
     volatile boolean voter = true;
 
+    /** It hands over, and says to whom. */
+    volatile @Nullable FakeNode heir;
+    /** It stands for election, so it names no leader. */
+    volatile boolean standing;
     /** Keeps its connections and says nothing. */
     volatile boolean frozen;
     /** Its log ends here, though it still talks to clients. */
@@ -104,7 +109,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                 listen();
                 if (!message.getHistory().isEmpty()) pin = message.getHistory();
                 var replies = Wire.Replies.newBuilder().setHistory(cluster.history.toString());
-                if (leaderKnown != number && !cutOff)
+                FakeNode named = heir;
+                if (named != null) replies.getLeaderBuilder().setGrpcAddress(named.address);
+                else if (leaderKnown != number && !cutOff && !standing)
                     replies.getLeaderBuilder().setGrpcAddress(cluster.nodes.get(leaderKnown).address);
                 if (message.getRequestsCount() == 0) {
                     pings.incrementAndGet();

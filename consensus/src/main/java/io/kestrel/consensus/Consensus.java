@@ -83,6 +83,16 @@ public interface Consensus extends AutoCloseable {
     @Nullable
     Member leader();
 
+    /** The voter that this node is handing over to. Appends that go there now are the first to commit. */
+    default @Nullable Member heir() {
+        return null;
+    }
+
+    /** Whether this node stands for election or has won it. It may yet lose, or be deposed before it starts. */
+    default boolean expectsToLead() {
+        return false;
+    }
+
     /** Where appends and questions for the leader go from here. */
     default @Nullable Member upstream() {
         return leader();
@@ -122,6 +132,9 @@ public interface Consensus extends AutoCloseable {
     default List<String> mendFiles() {
         return List.of();
     }
+
+    /** The first step of {@link #close}, for a caller that can go on serving meanwhile. Blocks, and acts only once. */
+    default void retire() {}
 
     /** Hands leadership over, if this node has it, and stops. Blocks until the listener will hear nothing more. */
     @Override

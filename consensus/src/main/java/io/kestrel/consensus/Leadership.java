@@ -32,7 +32,10 @@ final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final int PULSES_PER_TIMEOUT = 12;
 
-    private record Heard(Echo echo, long atNanos) {}
+    /** A follower this near the commits is as good as level. */
+    private static final int LEVEL_ENTRIES = 16;
+
+    private record Heard(Echo echo, long atNanos, long entriesBehind) {}
 
     private final Context context;
     private final Raft raft;
@@ -117,7 +120,7 @@ final class Leadership {
         return echo != null && echo.credentials().standing() == Standing.CONFIRMED && echo.health() == Health.FIT;
     }
 
-    /** Of those that could lead, one that answers promptly and is least behind. */
+    /** Of those that could lead, one that answers promptly and keeps up, and has run longest: its code and caches are warm. */
     @Nullable
     String bestSuccessor() {
         return bestSuccessor(_ -> true);
@@ -130,7 +133,8 @@ final class Leadership {
                 .filter(peer -> voters.contains(peer.getKey()) && couldLead(peer.getKey()))
                 .filter(peer -> suits.test(peer.getValue().echo))
                 .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
-                        .thenComparingLong(peer -> peer.getValue().echo.durableIndex()))
+                        .thenComparingLong(peer -> -Math.max(LEVEL_ENTRIES, peer.getValue().entriesBehind))
+                        .thenComparingLong(peer -> peer.getValue().echo.awakeNanos()))
                 .map(Map.Entry::getKey)
                 .orElse(null);
     }
@@ -143,10 +147,15 @@ final class Leadership {
         // Nothing commits during a handover, so it must not begin towards a node that has just died.
         if (pulse(successor, 0).handle((echo, _) -> echo == null).join()) return false;
         raft.handOverTo(successor);
-        return context.await(context.options().electionTimeout().multipliedBy(4), () -> {
-            String leader = context.watch().leader();
-            return leader != null && !leader.equals(context.id()) && raft.appliedTerm() > term();
-        });
+        context.self().setHeir(successor);
+        context.await(context.options().electionTimeout().multipliedBy(4), () -> isSucceeded() || raft.isInOffice());
+        context.self().setHeir(null);
+        return isSucceeded();
+    }
+
+    private boolean isSucceeded() {
+        String leader = context.watch().leader();
+        return leader != null && !leader.equals(context.id()) && raft.appliedTerm() > term();
     }
 
     private void leaveToAFitterVoter() {
@@ -257,11 +266,12 @@ final class Leadership {
         if (address == null) return CompletableFuture.failedFuture(Raft.unavailable("no address is known for " + peer));
         byte[] request = new Pulse(context.id(), peer, term(), commitIndex).toBytes();
         long sentNanos = context.clock().nanos();
+        long committed = raft.commitIndex();
         return context.network()
                 .call(address, Lane.CONTROL, Services.PULSE, request, Duration.ofNanos(2 * timeoutNanos))
                 .thenApply(bytes -> {
                     Echo echo = Echo.parse(bytes);
-                    heard.put(peer, new Heard(echo, context.clock().nanos()));
+                    heard.put(peer, new Heard(echo, context.clock().nanos(), committed - echo.durableIndex()));
                     promptness.onEcho(peer, sentNanos);
                     return echo;
                 });

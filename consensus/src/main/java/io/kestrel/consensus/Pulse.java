@@ -11,7 +11,8 @@ import io.kestrel.consensus.wire.Encoder;
  */
 record Pulse(String leader, String addressee, long term, long commitIndex) {
     /** @param wellPlaced whether a quorum answers this follower promptly */
-    record Echo(Credentials credentials, long term, long durableIndex, Health health, boolean wellPlaced) {
+    record Echo(
+            Credentials credentials, long term, long durableIndex, Health health, boolean wellPlaced, long awakeNanos) {
         byte[] toBytes() {
             return credentials
                     .writeTo(new Encoder())
@@ -19,12 +20,19 @@ record Pulse(String leader, String addressee, long term, long commitIndex) {
                     .number(durableIndex)
                     .choice(health)
                     .flag(wellPlaced)
+                    .number(awakeNanos)
                     .toBytes();
         }
 
         static Echo parse(byte[] bytes) {
             Decoder in = new Decoder(bytes);
-            return new Echo(Credentials.readFrom(in), in.number(), in.number(), in.choice(Health.values()), in.flag());
+            return new Echo(
+                    Credentials.readFrom(in),
+                    in.number(),
+                    in.number(),
+                    in.choice(Health.values()),
+                    in.flag(),
+                    in.number());
         }
     }
 

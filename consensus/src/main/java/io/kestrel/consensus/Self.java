@@ -15,6 +15,7 @@ final class Self {
     private volatile Credentials credentials;
     private volatile LongSupplier hinderedByDamageNanos = () -> 0;
     private volatile boolean wellPlaced;
+    private volatile @Nullable String heir;
     private volatile boolean stopped;
 
     Self(SegmentLog log, Duration diskStallLimit, Standing standing) {
@@ -66,6 +67,16 @@ final class Self {
 
     void setWellPlaced(boolean wellPlaced) {
         this.wellPlaced = wellPlaced;
+    }
+
+    /** The voter that this node is handing over to. */
+    @Nullable
+    String heir() {
+        return heir;
+    }
+
+    void setHeir(@Nullable String heir) {
+        this.heir = heir;
     }
 
     void stop() {

@@ -219,7 +219,8 @@ final class Supervisor implements Surroundings {
                         term,
                         running.durableIndex(),
                         context.self().health(),
-                        context.self().isWellPlaced())
+                        context.self().isWellPlaced(),
+                        context.clock().nanos())
                 .toBytes());
     }
 

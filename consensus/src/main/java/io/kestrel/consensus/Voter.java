@@ -42,6 +42,7 @@ final class Voter implements Consensus {
     private final DataFolder folder;
     private final SegmentLog log;
     private final Supervisor supervisor;
+    private final AtomicBoolean retired = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     Voter(ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal) {
@@ -158,6 +159,16 @@ final class Voter implements Consensus {
                         || context.addresses().of(leader) == null
                 ? null
                 : member(leader);
+    }
+
+    @Override
+    public @Nullable Member heir() {
+        return context.self().heir() instanceof String heir ? member(heir) : null;
+    }
+
+    @Override
+    public boolean expectsToLead() {
+        return supervisor.raft() instanceof Raft raft && (raft.isCandidate() || raft.isInOffice());
     }
 
     @Override
@@ -295,8 +306,8 @@ final class Voter implements Consensus {
     }
 
     @Override
-    public void close() {
-        if (!closed.compareAndSet(false, true)) return;
+    public void retire() {
+        if (!retired.compareAndSet(false, true)) return;
         Leadership leadership = supervisor.leadership();
         String successor = leadership == null || supervisor.hasFailed() ? null : leadership.bestSuccessor();
         if (leadership != null && successor != null) {
@@ -307,6 +318,12 @@ final class Voter implements Consensus {
                     .exceptionally(_ -> false)
                     .join();
         }
+    }
+
+    @Override
+    public void close() {
+        if (!closed.compareAndSet(false, true)) return;
+        retire();
         supervisor.stop();
     }
 

@@ -64,6 +64,22 @@ class FailoverTest {
     }
 
     @Test
+    void theLeadGoesToTheVoterThatHasRunLongest() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode restarted = cluster.others(leader).getFirst();
+            TestNode veteran = cluster.others(leader).getLast();
+            restarted.stop();
+            restarted.start();
+            cluster.awaitAllConfirmed();
+
+            leader.stop();
+
+            assertThat(cluster.leader()).isEqualTo(veteran);
+        }
+    }
+
+    @Test
     void aKilledLeaderIsReplacedWithoutWaitingForATimer() {
         try (var cluster = new TestCluster(directory, 3)) {
             cluster.tuning = options -> options.withElectionTimeout(NEVER);

@@ -58,7 +58,7 @@ class MessageFuzzTest {
     void aMangledMessageIsReadOrRefusedAndNothingElse() {
         fuzz(REPORT, Report::toBytes, Report::parse);
         fuzz(new Pulse("n1", "n2", 3, 4), Pulse::toBytes, Pulse::parse);
-        fuzz(new Pulse.Echo(CREDENTIALS, 3, 4, Health.STALLED, true), Pulse.Echo::toBytes, Pulse.Echo::parse);
+        fuzz(new Pulse.Echo(CREDENTIALS, 3, 4, Health.STALLED, true, 5), Pulse.Echo::toBytes, Pulse.Echo::parse);
     }
 
     /** Raft trusts its peers' terms, so a mangled request may well depose the leader. It must not stop the node. */

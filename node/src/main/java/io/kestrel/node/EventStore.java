@@ -46,7 +46,7 @@ public interface EventStore {
     @Nullable
     UUID history();
 
-    /** Cheap enough to ask for every request. Null while no leader is known. */
+    /** Cheap enough to ask for every request. Null while no leader is known. One that hands over names its successor. */
     @Nullable
     Member leader();
 

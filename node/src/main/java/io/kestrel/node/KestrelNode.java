@@ -67,10 +67,11 @@ public final class KestrelNode implements AutoCloseable {
         return assembly.state();
     }
 
-    /** A polite stop: refuses new calls, hands leadership over, and answers every call in progress. */
+    /** A polite stop: hands leadership over, refuses new calls, and answers every call in progress. */
     @Override
     public synchronized void close() {
         closed = true;
+        assembly.consensus().retire();
         assembly.close();
         Assembly.closeAll(new ArrayDeque<>(List.of(lock)));
     }

@@ -66,7 +66,7 @@ record NodeStore(
 
     @Override
     public @Nullable Member leader() {
-        return consensus.leader();
+        return consensus.heir() instanceof Member heir ? heir : consensus.leader();
     }
 
     @Override

@@ -72,6 +72,36 @@ class CommitPathTest {
     }
 
     @Test
+    void aCandidateHoldsAppendsAndJudgesThemAfterAllThatCameBeforeItsTerm() throws InterruptedException {
+        node.send(buy("seat:A1", "fan:ada"));
+        Proposal ofTheOldTerm = consensus.nextProposal();
+        consensus.standing = true;
+        consensus.stepDown();
+
+        var rival = node.send(buy("seat:A1", "fan:bo"));
+        var other = node.send(buy("seat:A2", "fan:cy"));
+        consensus.commit(ofTheOldTerm.batch());
+        consensus.commitsAtOnce = true;
+        consensus.lead();
+
+        assertThat(List.of(rival.join(), other.join())).containsExactly(conflictAt(1), committedAt(2));
+    }
+
+    @Test
+    void aCandidateThatLosesRefusesWhatItHeld() {
+        consensus.standing = true;
+        consensus.stepDown();
+        var held = node.send(buy("seat:A1", "fan:ada"));
+
+        consensus.standing = false;
+
+        assertThat(held.join())
+                .isInstanceOfSatisfying(
+                        AppendResult.Refused.class,
+                        refused -> assertThat(refused.reason()).contains("leader changed"));
+    }
+
+    @Test
     void aRivalInTheNextBatchHearsNothingUntilTheWinnerHasCommitted() throws InterruptedException {
         var ada = node.send(buy("seat:A1", "fan:ada"));
         Proposal first = consensus.nextProposal();

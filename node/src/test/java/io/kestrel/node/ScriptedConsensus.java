@@ -35,6 +35,7 @@ final class ScriptedConsensus implements Consensus {
     private volatile boolean leading;
     volatile boolean commitsAtOnce;
     volatile boolean diskStalled;
+    volatile boolean standing;
     volatile boolean hasMajority = true;
 
     ScriptedConsensus(SegmentLog log, Member self) {
@@ -130,6 +131,11 @@ final class ScriptedConsensus implements Consensus {
     @Override
     public NodeStatus.Role role() {
         return leading ? NodeStatus.Role.LEADER : NodeStatus.Role.FOLLOWER;
+    }
+
+    @Override
+    public boolean expectsToLead() {
+        return standing;
     }
 
     @Override

@@ -117,6 +117,11 @@ public final class Raft {
         return node.getNodeState() == State.STATE_CANDIDATE;
     }
 
+    /** Whether it leads and is not handing over. */
+    public boolean isInOffice() {
+        return node.getNodeState() == State.STATE_LEADER;
+    }
+
     /** This node's campaign if it has won it and still leads, also while it hands over. */
     public @Nullable Campaign<?> leadership() {
         Campaign<Reply> last = campaign;

@@ -2,17 +2,26 @@ package io.kestrel.consensus.raft;
 
 import static io.kestrel.model.Invariants.check;
 
+import com.alipay.sofa.jraft.closure.TaskClosure;
+import com.alipay.sofa.jraft.core.FSMCallerImpl;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.core.ReplicatorType;
 import com.alipay.sofa.jraft.entity.Ballot;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.rpc.RpcUtils;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import com.alipay.sofa.jraft.util.RecyclableByteBufferList;
+import com.alipay.sofa.jraft.util.ThreadId;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ZeroByteStringHelper;
 import io.kestrel.consensus.rejoin.Campaign;
@@ -25,13 +34,21 @@ final class Rehearsal {
     static void run(OpenNode node) {
         Stream.of(
                         NodeImpl.class,
+                        FSMCallerImpl.class,
+                        LogManagerImpl.class,
+                        LogManager.class,
                         Replicator.class,
+                        ReplicatorType.class,
                         Ballot.class,
+                        ThreadId.class,
+                        ThreadPoolsFactory.class,
+                        RpcResponseClosureAdapter.class,
+                        TaskClosure.class,
+                        EntryMeta.class,
                         ByteBufferCollector.class,
                         RecyclableByteBufferList.class,
                         ZeroByteStringHelper.class,
                         Campaign.class)
-                .flatMap(host -> Stream.of(host.getNestMembers()))
                 .forEach(Rehearsal::initialize);
         // JRaft looks for an error in every reply by reflection, which builds protobuf's descriptors.
         Stream.of(
@@ -66,11 +83,20 @@ final class Rehearsal {
         RpcUtils.runInThread(() -> {});
     }
 
+    /** With all that is nested in it. JRaft is too old to list its nests, so anonymous classes are found by counting. */
     private static void initialize(Class<?> type) {
+        int number = 1;
+        check(initialize(type.getName()), "a class has vanished");
+        while (initialize(type.getName() + "$" + number)) number++;
+        Stream.of(type.getDeclaredClasses()).forEach(Rehearsal::initialize);
+    }
+
+    private static boolean initialize(String name) {
         try {
-            Class.forName(type.getName(), true, type.getClassLoader());
+            Class.forName(name);
+            return true;
         } catch (ClassNotFoundException e) {
-            throw new LinkageError(type + " has vanished", e);
+            return false;
         }
     }
 }

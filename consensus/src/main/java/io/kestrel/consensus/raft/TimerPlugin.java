@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
 public final class TimerPlugin extends DefaultRaftTimerFactory {
     @Override
     public Timer createTimer(String name) {
-        return new HashedWheelTimer(new NamedThreadFactory(name, true), 100, TimeUnit.MILLISECONDS, 64);
+        var timer = new HashedWheelTimer(new NamedThreadFactory(name, true), 100, TimeUnit.MILLISECONDS, 64);
+        // Otherwise an election would wait for the threads of two of them to start.
+        timer.start();
+        return timer;
     }
 }

@@ -102,7 +102,7 @@ public final class Appends implements AutoCloseable {
             pending.giveUp(Unavailable.overloaded());
         } else {
             workers.deadlines().watch(pending);
-            if (!commitLoop.epochs().isLeading()) ifNotLeading.accept(pending);
+            if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
             else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
             else resolver.resolve(pending);
         }

@@ -93,7 +93,7 @@ final class CommitLoop implements AutoCloseable {
         if (inbox.isEmpty()) return Loop.UNTIL_SIGNALLED;
 
         Epoch epoch = epochs.current();
-        if (epoch == null) return epochs.isLeading() ? STALLED_NANOS : refuseAll();
+        if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseAll();
 
         epoch.sequencer.onIndexed(indexed.head());
         if (!epoch.sequencer.hasRoom() || applied.isWaitingForDisk()) return STALLED_NANOS;

@@ -50,8 +50,9 @@ final class Epochs {
         return current;
     }
 
-    boolean isLeading() {
-        return leadingTerm != NOT_LEADING;
+    /** Also while it stands for election: appends are then resolved and wait, so that its first batch is ready. */
+    boolean takesAppends() {
+        return leadingTerm != NOT_LEADING || consensus.expectsToLead();
     }
 
     /** All earlier terms have been applied, so the applied head is the end of the log. */
