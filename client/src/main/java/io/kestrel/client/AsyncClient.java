@@ -13,6 +13,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
+import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,11 +40,14 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
+        if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(Route.OVERLOADED));
         return route.append(group, deadlineNanos());
     }
 
     /** This future fails only if the decision's own rule throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
+        if (route.refusesNewCalls())
+            return CompletableFuture.completedFuture(new Outcome.Failed<>(Route.OVERLOADED, "", 0));
         CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
         long deadlineNanos = deadlineNanos();
         if (!route.loop.run(() -> route.decider.decide(decision, deadlineNanos, outcome))) {
@@ -53,6 +57,9 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<ReadResult> read(Read read) {
+        if (route.refusesNewCalls())
+            return CompletableFuture.failedFuture(
+                    new UnavailableException(Route.OVERLOADED.reason(), Route.OVERLOADED.retryAfter()));
         return reads.read(read, deadlineNanos());
     }
 

@@ -139,7 +139,7 @@ public final class KestrelClient implements AutoCloseable {
         private Credentials credentials = Credentials.none();
         private @Nullable Supplier<String> token;
         private int mostCalls = 100_000;
-        private boolean shedsExcess;
+        private boolean shedsExcess = true;
         private @Nullable ClientRuntime runtime;
         private @Nullable UUID history;
 
@@ -192,7 +192,7 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
-        /** Under a lasting overload, refuses calls early and unsent. By default they wait until their deadline. */
+        /** By default, new calls are refused at once under a lasting overload. Without that they wait as long as they can. */
         public Builder shedExcess(boolean sheds) {
             shedsExcess = sheds;
             return this;

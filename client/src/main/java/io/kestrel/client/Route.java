@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Route {
     static final String CLOSED = "the client is closed";
-    private static final String OVERLOADED = "the cluster is overloaded, so the call was not sent";
+    static final AppendResult.Refused OVERLOADED =
+            new AppendResult.Refused("the cluster is overloaded, so the call was not sent", Duration.ofMillis(100));
 
     private static final long SWEEP_REST_NANOS_PER_CALL = 200_000;
     private static final long LONGEST_SWEEP_REST_NANOS = 100_000_000;
@@ -165,7 +166,8 @@ abstract class Route {
     /** Refuses a call that was admitted but never sent. */
     final void shed(Call<?> call) {
         forget(call);
-        refuse(call, OVERLOADED);
+        call.setback = OVERLOADED;
+        call.giveUp();
     }
 
     private static void refuse(Call<?> call, String why) {

@@ -1,13 +1,10 @@
 package io.kestrel.client;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the excess of an overload in the client, where waiting and refusing cost the cluster nothing.
@@ -17,44 +14,52 @@ import org.jspecify.annotations.Nullable;
  */
 final class Throttle {
     static final int LEAST_LIMIT = 32;
-    static final int LEAST_BACKLOG_TO_REFUSE = 1_000;
 
     private static final int NO_LIMIT = Integer.MAX_VALUE;
     private static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long FURTHEST_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long DRIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long OVERTAKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int GROWTH = 8;
     private static final int CALM_INTERVALS_TO_LIFT = 10;
-
-    // While more keep coming, a call is refused once it has waited for this fraction of its timeout. The first wait is
-    // long, to ride out a burst. Later ones are short, so that little is left to clear when the load eases.
-    private static final int FIRST_WAITS_PER_TIMEOUT = 40;
-    private static final int LATER_WAITS_PER_TIMEOUT = 200;
+    private static final int KINDS = Call.Kind.values().length;
 
     private final Consumer<Call<?>> send;
-    private final @Nullable Consumer<Call<?>> refuse;
+    private final Consumer<Call<?>> refuse;
+    private final Overload overload = new Overload();
     private final Queue<Call<?>> waiting = new ArrayDeque<>();
+    private final Queue<Call<?>> appendsInOrder = new ArrayDeque<>();
 
     // By kind of call. The quickest ever is put down to distance and disks, not to a queue.
-    private final long[] quickestEver = new long[Call.Kind.values().length];
-    private final long[] nanosLately = new long[Call.Kind.values().length];
-    private final int[] answersLately = new int[Call.Kind.values().length];
+    private final long[] quickestEver = new long[KINDS];
+    private final long[] nanosLately = new long[KINDS];
+    private final int[] answersLately = new int[KINDS];
+    private final int[] inFlightOfKind = new int[KINDS];
+    private final long[] unansweredSinceNanos = new long[KINDS];
 
     private int limit = NO_LIMIT;
     private int inFlight;
+    private int startedLately;
     private int calmIntervals;
     private boolean heldBackLately;
-    private boolean refusing;
+    private long queueNanosLately;
 
-    /** @param refuse null if calls are to wait for as long as their deadlines allow */
-    Throttle(Consumer<Call<?>> send, @Nullable Consumer<Call<?>> refuse) {
+    /** @param refuse gets the calls that have waited too long to be worth sending */
+    Throttle(Consumer<Call<?>> send, Consumer<Call<?>> refuse) {
         this.send = send;
         this.refuse = refuse;
         Arrays.fill(quickestEver, FURTHEST_NANOS);
     }
 
+    /** Whether a new call would only lengthen a queue that is not draining. Any thread may ask. */
+    boolean isOverloaded() {
+        return overload.refusesNewCalls();
+    }
+
     /** Sends the call, now or in its turn, or refuses it later. */
     void offer(Call<?> call, long nowNanos) {
+        if (!call.finishesEarlierWork) overload.onArrival();
         if (call.finishesEarlierWork || (inFlight < limit && waiting.isEmpty())) {
             start(call, nowNanos);
             return;
@@ -62,6 +67,7 @@ final class Throttle {
         heldBackLately = true;
         call.sinceNanos = nowNanos;
         waiting.add(call);
+        overload.onQueueChanged(waiting.size());
     }
 
     /** The call's answer says how long the cluster's queues are: it was not held for a turn. */
@@ -71,12 +77,13 @@ final class Throttle {
         quickestEver[kind] = Math.min(quickestEver[kind], nanos);
         nanosLately[kind] += nanos;
         answersLately[kind]++;
+        if (call.kind == Call.Kind.APPEND) discountOvertaken(call.sinceNanos - OVERTAKEN_NANOS);
     }
 
     /** The call is over, with or without an answer. */
     void ended(Call<?> call) {
-        if (call.inFlight) inFlight--;
-        call.inFlight = false;
+        discount(call);
+        while (!appendsInOrder.isEmpty() && !appendsInOrder.element().inFlight) appendsInOrder.remove();
     }
 
     void release(long nowNanos) {
@@ -85,16 +92,17 @@ final class Throttle {
 
     /** Ends an interval. */
     void adjust(long nowNanos) {
-        long queueNanos = takeQueueNanos();
         boolean heldBack = heldBackLately || !waiting.isEmpty();
-        List<Call<?>> stale = heldBackLately && refuse != null ? takeStale(nowNanos) : List.of();
         heldBackLately = false;
+        watchForOverload(heldBack, nowNanos);
+
+        long queueNanos = takeQueueNanos();
+        if (queueNanos >= 0) queueNanosLately = queueNanos;
         calmIntervals = heldBack || queueNanos > TOLERATED_NANOS ? 0 : calmIntervals + 1;
         if (queueNanos > TOLERATED_NANOS) {
             limit = Math.max(LEAST_LIMIT, Math.min(limit, inFlight) / 4 * 3);
         } else if (calmIntervals >= CALM_INTERVALS_TO_LIFT) {
             limit = NO_LIMIT;
-            refusing = false;
         } else if (heldBack && queueNanos < 0) {
             // Every place may be taken by a loser that waits for its turn, and only another call can show that.
             if (!waiting.isEmpty()) startOldest(nowNanos);
@@ -102,13 +110,28 @@ final class Throttle {
             limit = (int) Math.min(NO_LIMIT, (long) limit + (queueNanos < TOLERATED_NANOS / 10 ? limit : GROWTH));
         }
         release(nowNanos);
-        if (refuse != null) stale.forEach(refuse);
+    }
+
+    private void watchForOverload(boolean heldBack, long nowNanos) {
+        boolean outage = false;
+        for (int kind = 0; kind < KINDS; kind++) {
+            if (inFlightOfKind[kind] == 0 || answersLately[kind] > 0) unansweredSinceNanos[kind] = nowNanos;
+            outage |= nowNanos - unansweredSinceNanos[kind] >= OUTAGE_NANOS;
+        }
+        Call<?> oldest = waiting.peek();
+        boolean runningLate =
+                oldest != null && nowNanos - oldest.sinceNanos > (oldest.deadlineNanos - oldest.sinceNanos) / 3;
+        int backlog = inFlight + waiting.size();
+        if (heldBack && !outage) overload.watch(backlog, runningLate, nowNanos);
+        else overload.restartWatch(backlog, nowNanos);
+        overload.resize(startedLately, waiting.size(), nowNanos);
+        startedLately = 0;
     }
 
     /** Negative if nothing was answered. */
     private long takeQueueNanos() {
         long longest = -1;
-        for (int kind = 0; kind < answersLately.length; kind++) {
+        for (int kind = 0; kind < KINDS; kind++) {
             if (answersLately[kind] == 0) continue;
             longest = Math.max(longest, nanosLately[kind] / answersLately[kind] - quickestEver[kind]);
             nanosLately[kind] = 0;
@@ -119,31 +142,39 @@ final class Throttle {
         return longest;
     }
 
-    private List<Call<?>> takeStale(long nowNanos) {
-        List<Call<?>> stale = new ArrayList<>();
-        if (!refusing && waiting.size() < LEAST_BACKLOG_TO_REFUSE) return stale;
-        while (!waiting.isEmpty() && isStale(waiting.element(), nowNanos)) {
-            Call<?> call = waiting.remove();
-            if (call.answer.isDone()) continue;
-            refusing = true;
-            stale.add(call);
+    /** An append that later ones have passed is in no queue. It waits for its turn, and must not keep others waiting. */
+    private void discountOvertaken(long sentBeforeNanos) {
+        while (!appendsInOrder.isEmpty() && appendsInOrder.element().sinceNanos - sentBeforeNanos < 0) {
+            Call<?> passed = appendsInOrder.remove();
+            if (passed.attempts <= 1) discount(passed);
         }
-        return stale;
     }
 
-    private boolean isStale(Call<?> call, long nowNanos) {
-        long timeoutNanos = call.deadlineNanos - call.sinceNanos;
-        return nowNanos - call.sinceNanos
-                > timeoutNanos / (refusing ? LATER_WAITS_PER_TIMEOUT : FIRST_WAITS_PER_TIMEOUT);
+    private void discount(Call<?> call) {
+        if (!call.inFlight) return;
+        call.inFlight = false;
+        inFlight--;
+        inFlightOfKind[call.kind.ordinal()]--;
     }
 
     private void startOldest(long nowNanos) {
         Call<?> call = waiting.remove();
-        if (!call.answer.isDone()) start(call, nowNanos);
+        overload.onQueueChanged(waiting.size());
+        if (call.answer.isDone()) return;
+        // Sent with its time nearly up, it would cost the cluster as much as any other and end as Unknown. Under a
+        // standing
+        // backlog that would be true of every call. A decision needs time for its read and its append.
+        long leftNanos = call.deadlineNanos - nowNanos;
+        if (leftNanos < nowNanos - call.sinceNanos && leftNanos < 3 * queueNanosLately + TOLERATED_NANOS)
+            refuse.accept(call);
+        else start(call, nowNanos);
     }
 
     private void start(Call<?> call, long nowNanos) {
         inFlight++;
+        inFlightOfKind[call.kind.ordinal()]++;
+        if (call.kind == Call.Kind.APPEND) appendsInOrder.add(call);
+        if (!call.finishesEarlierWork) startedLately++;
         call.inFlight = true;
         call.sinceNanos = nowNanos;
         send.accept(call);

@@ -1,7 +1,11 @@
 package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Read;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,10 +16,11 @@ import org.junit.jupiter.api.Test;
 /** On a clock of its own. */
 class ThrottleTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final int CAPACITY = Throttle.LEAST_LIMIT;
 
     private final Deque<Call<?>> sent = new ArrayDeque<>();
     private final Deque<Call<?>> refused = new ArrayDeque<>();
-    private Throttle throttle = new Throttle(sent::add, refused::add);
+    private final Throttle throttle = new Throttle(sent::add, refused::add);
     private long nowNanos;
 
     @BeforeEach
@@ -56,15 +61,66 @@ class ThrottleTest {
     }
 
     @Test
-    void aLongBacklogThatKeepsGrowingLosesItsOldestUnsent() {
+    void aLastingOverloadIsRefusedAndLeavesLittleToClear() {
+        congest();
+        assertThat(run(3 * CAPACITY, 9)).as("it could still be a burst").isZero();
+        run(3 * CAPACITY, 50);
+
+        assertThat(run(3 * CAPACITY, 50)).isCloseTo(2 * CAPACITY * 50, withinPercentage(5));
+
+        run(0, 3);
+        assertThat(sent).isEmpty();
+        run(1, 15);
+        assertThat(run(20 * CAPACITY, 1)).as("a later burst").isZero();
+    }
+
+    @Test
+    void aBurstOrASlightExcessIsNotRefused() {
+        congest();
+        assertThat(run(2 * CAPACITY, 10) + run(CAPACITY / 2, 30)).isZero();
+        assertThat(run(CAPACITY + 3, 200)).isZero();
+        assertThat(refused).isEmpty();
+    }
+
+    @Test
+    void aSlightExcessIsRefusedInTheEndBeforeAnyCallRunsOutOfTime() {
+        congest();
+        assertThat(run(CAPACITY + 3, 2_000)).isPositive();
+        assertThat(refused).isEmpty();
+    }
+
+    @Test
+    void theBacklogOfAnOutageIsNotRefused() {
+        congest();
+        for (int interval = 0; interval < 20; interval++) {
+            offer(CAPACITY / 2);
+            pass(100);
+        }
+        assertThat(run(CAPACITY / 2, 50)).isZero();
+    }
+
+    @Test
+    void aCallWhoseTimeIsNearlyUpIsNotSent() {
         congest();
         offer(100);
-        pass(600);
-        assertThat(refused).isEmpty();
+        answerAllAfter(9_950);
 
-        offer(5_000);
-        pass(10);
-        assertThat(refused).hasSize(100 - sent.size() + 1).doesNotContainAnyElementsOf(sent);
+        assertThat(sent).isEmpty();
+        assertThat(refused).hasSize(100 - Throttle.LEAST_LIMIT);
+    }
+
+    @Test
+    void appendsThatOthersHavePassedGiveUpTheirPlaces() {
+        for (int i = 0; i < 200; i++) throttle.offer(append(), nowNanos);
+        sent.clear();
+        congest();
+        throttle.offer(append(), nowNanos);
+        pass(100);
+        answerAllAfter(50);
+
+        offer(100);
+
+        assertThat(sent).hasSize(100);
     }
 
     @Test
@@ -92,17 +148,22 @@ class ThrottleTest {
         assertThat(sent).hasSize(9);
     }
 
-    @Test
-    void withoutSheddingEveryCallGetsItsTurn() {
-        throttle = new Throttle(sent::add, null);
-        congest();
-        for (int interval = 0; interval < 5; interval++) {
-            offer(1_000);
-            pass(500);
+    /** The cluster answers all that was sent once an interval, slowly enough to keep the limit down. Returns refusals. */
+    private int run(int perInterval, int intervals) {
+        int refusals = 0;
+        for (int interval = 0; interval < intervals; interval++) {
+            for (int i = 0; i < perInterval; i++) {
+                if (throttle.isOverloaded()) refusals++;
+                else offer(1);
+            }
+            for (Call<?> call : sent) call.sinceNanos -= Duration.ofMillis(400).toNanos();
+            answerAllAfter(100);
         }
-        int answered = 0;
-        for (int interval = 0; interval < 25; interval++) answered += answerAllAfter(1);
-        assertThat(answered).isEqualTo(5_000);
+        return refusals;
+    }
+
+    private Call<?> append() {
+        return new AppendCall(Group.of(Append.of(Event.of("Sold"))), nowNanos + TIMEOUT.toNanos());
     }
 
     private void congest() {

@@ -95,7 +95,7 @@ final class Lane {
         for (Pending<?> call : queue) {
             items += call.queryItems();
             if (!round.isEmpty() && (items > MOST_QUERY_ITEMS || call.alone)) break;
-            if (keys.add(call.key)) round.add(call);
+            if (call.decision.key == null || keys.add(call.decision.key)) round.add(call);
         }
         return round;
     }
@@ -142,7 +142,7 @@ final class Lane {
             Pending<R> call, GroupDraft draft, @Nullable Position freshHead, List<CompletableFuture<?>> lookUps) {
         Refusal<R> refusal;
         try {
-            refusal = draft.decide(call.decision, call.key);
+            refusal = draft.decide(call.decision, call.key());
         } catch (RuntimeException | Error fromTheRule) {
             call.outcome.completeExceptionally(fromTheRule);
             return false;
@@ -197,7 +197,7 @@ final class Lane {
     }
 
     private CompletableFuture<?> acceptEarlierSuccess(Pending<?> call, Consistency consistency, Runnable otherwise) {
-        return store.lookUp(call.key, consistency, call.deadlineNanos).whenComplete((found, failure) -> {
+        return store.lookUp(call.key(), consistency, call.deadlineNanos).whenComplete((found, failure) -> {
             if (failure != null) call.fail(failure);
             else if (found.committed() == null) otherwise.run();
             else

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Pending<R> {
     final Decision<R> decision;
     final List<Selection> selections;
-    final String key;
     final long deadlineNanos;
     final CompletableFuture<Outcome<R>> outcome;
 
@@ -34,14 +33,21 @@ final class Pending<R> {
     @Nullable
     Gate gate;
 
+    private @Nullable String key;
     private @Nullable Outcome<R> businessAnswer;
 
     Pending(Decision<R> decision, long deadlineNanos, CompletableFuture<Outcome<R>> outcome) {
         this.decision = decision;
         this.selections = decision.selections();
-        this.key = decision.key != null ? decision.key : Keys.next();
+        this.key = decision.key;
         this.deadlineNanos = deadlineNanos;
         this.outcome = outcome;
+    }
+
+    /** Made only when it is needed. The store must look on disk for one that has grown old in a queue. */
+    String key() {
+        if (key == null) key = Keys.next();
+        return key;
     }
 
     /**
@@ -82,7 +88,7 @@ final class Pending<R> {
     }
 
     void fail(AppendResult answer) {
-        outcome.complete(new Outcome.Failed<>(answer, key, conflicts));
+        outcome.complete(new Outcome.Failed<>(answer, key(), conflicts));
     }
 
     /** Ends it because a read or a look-up failed. */

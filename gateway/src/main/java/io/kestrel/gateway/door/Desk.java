@@ -51,7 +51,7 @@ public final class Desk {
     public Desk(EventStore store, long bytesInFlight) {
         this.store = store;
         this.arriving = new Budget(bytesInFlight);
-        this.backlog = new Budget(bytesInFlight / 4);
+        this.backlog = new Budget(bytesInFlight / 2);
         this.bytes = new Budget(bytesInFlight);
         this.calls = new Budget(Math.max(16_384, bytesInFlight / BYTES_PER_CALL));
         this.pages = new PagePool(bytesInFlight);

@@ -23,6 +23,9 @@ final class Backlog {
     private final ArrayDeque<Message> messages = new ArrayDeque<>(4);
     private final Budget.Share room;
     private boolean full;
+    private boolean pressed;
+    private long pressedSinceNanos;
+    private boolean overflowing;
     private boolean overloaded;
     private long lastExcessNanos;
 
@@ -33,9 +36,18 @@ final class Backlog {
     void add(Envelope requests, int bytes, @Nullable UUID pinned, long nowNanos) {
         // A stream may always have one message, so one that keeps up never touches the shared budget.
         int charge = messages.isEmpty() ? 0 : bytes + MESSAGE_OVERHEAD_BYTES;
+        if (charge == 0 && !full) pressed = false;
         full = charge == 0 ? bytes > LARGE_BYTES : !room.tryHold(charge);
         messages.add(new Message(requests, pinned, nowNanos, full ? 0 : charge));
         if (overloaded && nowNanos - lastExcessNanos > BURST_NANOS) overloaded = false;
+        overflowing = full && charge > 0 && (overloaded || isStillPressed(nowNanos));
+    }
+
+    /** Without room for a second of arrivals, the sign of overload is that the room fills again and again. */
+    private boolean isStillPressed(long nowNanos) {
+        if (!pressed) pressedSinceNanos = nowNanos;
+        pressed = true;
+        return nowNanos - pressedSinceNanos > BURST_NANOS / 2;
     }
 
     /** If not, flow control must hold the client back. */
@@ -57,7 +69,8 @@ final class Backlog {
     /** Whether the next request of the oldest message is to be refused. */
     boolean isExcess(Message oldest) {
         long newestNanos = messages.getLast().arrivalNanos();
-        if (newestNanos - oldest.arrivalNanos() <= (overloaded ? OVERLOADED_NANOS : BURST_NANOS)) return false;
+        long mostNanos = overloaded ? OVERLOADED_NANOS : BURST_NANOS;
+        if (!overflowing && newestNanos - oldest.arrivalNanos() <= mostNanos) return false;
         overloaded = true;
         lastExcessNanos = newestNanos;
         return true;

@@ -13,8 +13,9 @@ class BacklogTest {
     private static final int CAPACITY = 10;
 
     private final Budget budget = new Budget(16 << 20);
-    private final Backlog backlog = new Backlog(budget.newShare());
+    private Backlog backlog = new Backlog(budget.newShare());
     private long nowNanos;
+    private int unread;
     private int taken;
     private int refused;
     private long lastWaitNanos;
@@ -63,10 +64,20 @@ class BacklogTest {
         assertThat(backlog.hasRoom()).isTrue();
     }
 
+    @Test
+    void anOverloadIsNoticedThoughThereIsNoRoomForASecondOfIt() {
+        backlog = new Backlog(new Budget(64 << 10).newShare());
+        offer(3 * CAPACITY, 5_000);
+
+        assertThat(taken).isGreaterThan(CAPACITY * 4_900);
+        assertThat(unread).as("left in the socket").isZero();
+    }
+
     private void offer(int perMilli, int millis) {
         for (int milli = 0; milli < millis; milli++) {
             nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
-            if (perMilli > 0) arrive(perMilli);
+            if (perMilli > 0) unread++;
+            for (; unread > 0 && backlog.hasRoom(); unread--) arrive(perMilli);
             for (int left = CAPACITY; left > 0 && backlog.oldest() instanceof Backlog.Message message; ) {
                 message.requests().advance();
                 if (backlog.isExcess(message)) {

@@ -42,7 +42,6 @@ public final class TestBed implements AutoCloseable {
     private final Ledger ledger;
     private @Nullable Run owner;
     private boolean continuesPast;
-    private boolean clientsShedExcess;
 
     private TestBed(
             @Nullable LocalCluster cluster,
@@ -137,19 +136,12 @@ public final class TestBed implements AutoCloseable {
         return start == 0 || continuesPast ? "" : Long.toString(start, Character.MAX_RADIX) + ".";
     }
 
-    /** For the clients that are made from now on. */
-    public TestBed withClientsThatShedExcess() {
-        clientsShedExcess = true;
-        return this;
-    }
-
     /** With connections of its own. The caller closes it. */
     public KestrelClient newClient(Duration deadline) {
         return KestrelClient.builder(addresses)
                 .credentials(credentials)
                 .runtime(runtime)
                 .timeout(deadline)
-                .shedExcess(clientsShedExcess)
                 .build();
     }
 

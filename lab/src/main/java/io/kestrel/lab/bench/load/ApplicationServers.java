@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
@@ -33,6 +34,13 @@ public final class ApplicationServers implements AutoCloseable {
     /** Returns once each has had an answer from the cluster. */
     public ApplicationServers(TestBed bed, int count, Rules rules, Meter meter) {
         this(Stream.generate(() -> bed.newClient(DEADLINE)).limit(count).toList(), rules, meter, bed.ledger());
+        bed.timeline()
+                .rate(
+                        Timeline.Chart.RATE,
+                        "resends",
+                        () -> clients.stream()
+                                .mapToLong(client -> client.stats().resends())
+                                .sum());
     }
 
     ApplicationServers(List<KestrelClient> own, Rules rules, Meter meter, Ledger ledger) {

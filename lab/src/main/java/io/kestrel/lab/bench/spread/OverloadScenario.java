@@ -55,8 +55,7 @@ public final class OverloadScenario implements Scenario {
             throw new ClusterException("Bare servers speak no TLS. Leave out --secure.");
         int servers = (int) Math.max(1, Math.round(SERVERS * run.options().scale()));
         try (TestBed bed = TestBed.start(run, name(), this::pin, NodeSpec::grpc);
-                Shop shop =
-                        bare ? new BareShop(bed, servers) : new KestrelShop(bed.withClientsThatShedExcess(), servers);
+                Shop shop = bare ? new BareShop(bed, servers) : new KestrelShop(bed, servers);
                 var rush = new Rush(shop, run.options().seed())) {
             new Course(run, bed, shop.meter(), rush, servers * BUYERS_PER_SERVER_AT_PEAK).run();
             run.report().audited(shop.audit());
@@ -122,6 +121,12 @@ public final class OverloadScenario implements Scenario {
             }
             rush.keepUnderWay(buyersAtPeak);
             Pacer.sleep(leadIn);
+            // A node that was overloaded while it was cold goes on refusing until it has had a rest.
+            rush.close();
+            meter.awaitIdle(PATIENCE);
+            Pacer.sleep(length.dividedBy(3));
+            rush.keepUnderWay(buyersAtPeak);
+            Pacer.sleep(length.dividedBy(5));
             double peak = rush.measure(length).committedPerSecond();
             if (peak == 0) throw new ClusterException("Nothing was committed, so there is no peak to exceed.");
             return peak;
