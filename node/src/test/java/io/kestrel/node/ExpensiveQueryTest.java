@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,8 +125,17 @@ class ExpensiveQueryTest {
 
     @Test
     void theSearchOfAStreamEndsWhenItsReaderHasGone() {
+        // A thousand pairs of busy tags that never meet, so the search would take a hundred million steps.
+        List<Event> pair = Stream.of("left", "right")
+                .map(side -> Event.of(
+                        "Seen", IntStream.range(0, 32).mapToObj(i -> side + i).toArray(String[]::new)))
+                .toList();
+        Append alternating = Append.of(
+                IntStream.range(0, 10_000).mapToObj(i -> pair.get(i % 2)).toList());
+        for (int i = 0; i < 10; i++) node.commit(alternating.withKey("batch-" + i));
+        node.read(Selection.count(Query.ALL));
         List<Query.Item> items = IntStream.range(0, 1000)
-                .mapToObj(i -> new Query.Item(List.of("Met", "Seen", "Other" + i), List.of("odd", "even")))
+                .mapToObj(i -> new Query.Item(List.of(), List.of("left" + i / 32, "right" + i % 32)))
                 .toList();
         Subscription.PageGate gone = new Subscription.PageGate() {
             @Override

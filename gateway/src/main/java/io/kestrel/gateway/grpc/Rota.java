@@ -9,12 +9,14 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Shares one event loop among the streams that have requests waiting. They take short turns, and the loop goes back to its
- * sockets every few milliseconds. So however much is asked of it, answers keep leaving, and the excess gathers in each
+ * sockets between shifts. So however much is asked of it, answers keep leaving, and the excess gathers in each
  * stream's {@link Backlog}, where its age is known, and not in the kernel.
  */
 final class Rota {
-    /** Long enough that a pass over hundreds of sockets is a small part of the loop's time. */
-    private static final long SHIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    // A pass over hundreds of sockets costs much the same whatever they hold, so it may take only a fifth of the time.
+    private static final int SHIFT_PER_BREAK = 4;
+    private static final long SHORTEST_SHIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long LONGEST_SHIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final FastThreadLocal<Rota> OF_THIS_LOOP = new FastThreadLocal<>();
 
@@ -22,6 +24,7 @@ final class Rota {
     private final Queue<BooleanSupplier> line = new ArrayDeque<>();
     private final Runnable shift = this::shift;
     private boolean due;
+    private long dueSinceNanos;
 
     private Rota(EventExecutor loop) {
         this.loop = loop;
@@ -38,17 +41,21 @@ final class Rota {
         line.add(turn);
         if (due) return;
         due = true;
+        dueSinceNanos = System.nanoTime();
         loop.execute(shift);
     }
 
     private void shift() {
-        long endNanos = System.nanoTime() + SHIFT_NANOS;
+        long beganNanos = System.nanoTime();
+        long endNanos = beganNanos
+                + Math.clamp(SHIFT_PER_BREAK * (beganNanos - dueSinceNanos), SHORTEST_SHIFT_NANOS, LONGEST_SHIFT_NANOS);
         try {
             while (System.nanoTime() - endNanos < 0 && line.poll() instanceof BooleanSupplier turn) {
                 if (turn.getAsBoolean()) line.add(turn);
             }
         } finally {
             due = !line.isEmpty();
+            dueSinceNanos = System.nanoTime();
             // Unlike a plain task, a scheduled one does not run until the loop has looked at its sockets.
             if (due) loop.schedule(shift, 0, TimeUnit.NANOSECONDS);
         }
