@@ -175,7 +175,8 @@ final class Exchange implements Stream.Listener {
     private void flush() {
         flushDue = false;
         while (!ended && (pingDue || !unsent.isEmpty()) && stream.isReady()) {
-            RequestsMessage message = new RequestsMessage();
+            RequestsMessage message = route.loop.scratch;
+            message.clear();
             if (pingDue) pingDue = false;
             else if (!fill(message)) return;
             UUID history = route.history();

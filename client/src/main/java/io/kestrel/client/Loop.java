@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.direct.RequestsMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -28,6 +29,10 @@ final class Loop implements Executor {
 
     final EventLoop eventLoop;
     final Class<? extends Channel> socketType;
+
+    /** In which each of its clients puts its next message together. */
+    final RequestsMessage scratch = new RequestsMessage();
+
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private @Nullable Future<?> ticker;
     private long ticks;

@@ -193,8 +193,9 @@ public final class Limits {
 
     /** Rejects a lone surrogate, which an encoder would turn into '?', so that two different tags became one. */
     public static long utf8Bytes(String field, String text) {
-        long bytes = 0;
         int i = 0;
+        while (i < text.length() && text.charAt(i) < 0x80) i++;
+        long bytes = i;
         while (i < text.length()) {
             int c = text.codePointAt(i);
             if (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) {

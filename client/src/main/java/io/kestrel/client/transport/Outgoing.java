@@ -1,5 +1,6 @@
 package io.kestrel.client.transport;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 
 /** A message that is being sent, behind gRPC's prefix: a zero for "not compressed", and four bytes of length. */
@@ -9,7 +10,7 @@ final class Outgoing {
     /** Whether it ends our side of the stream. */
     final boolean isLast;
 
-    private final byte[] bytes;
+    private byte[] bytes;
     private final int length;
     private int offset = -PREFIX_BYTES;
 
@@ -17,6 +18,10 @@ final class Outgoing {
         this.bytes = bytes;
         this.length = length;
         this.isLast = isLast;
+    }
+
+    void keepOwnCopy() {
+        bytes = Arrays.copyOf(bytes, length);
     }
 
     int remaining() {

@@ -63,9 +63,10 @@ public final class Stream {
                 && connection.writer().hasRoom();
     }
 
-    /** Sends the first {@code length} bytes, which must not change afterwards. Only if {@link #isReady}. */
+    /** Sends the first {@code length} bytes, which are free for reuse when this returns. Only if {@link #isReady}. */
     public void send(byte[] message, int length) {
         send(new Outgoing(message, length, false));
+        if (unsent != null) unsent.keepOwnCopy();
     }
 
     /** Sends the call's only message, as soon as it can. */

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class TransportTest {
     private static final String METHOD = "test.Test/Call";
+    private static final String ECHO = "test.Test/Echo";
 
     private record Request(byte[] message, ServerCallStreamObserver<Encoded> answer) {
         void send(byte[] reply) {
@@ -74,6 +75,9 @@ class TransportTest {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(ServerServiceDefinition.builder("test.Test")
                         .addMethod(method, ServerCalls.asyncServerStreamingCall(handler))
+                        .addMethod(
+                                method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).setFullMethodName(ECHO).build(),
+                                ServerCalls.asyncBidiStreamingCall(answers -> answers))
                         .build())
                 .flowControlWindow(20_000)
                 .maxConcurrentCallsPerConnection(2)
@@ -100,6 +104,20 @@ class TransportTest {
             assertThat(Arrays.equals(caller.messages.take(), message)).isTrue();
             assertThat(caller.status.join().isOk()).isTrue();
         }
+    }
+
+    @Test
+    void aSenderMayReuseItsArrayWhileTheMessageWaitsForAWindow() throws InterruptedException {
+        byte[] message = bytes(1 << 20);
+        byte[] scratch = message.clone();
+        Caller echo = new Caller(ECHO);
+        echo.ready.join();
+        echo.with(stream -> {
+            stream.send(scratch, scratch.length);
+            Arrays.fill(scratch, (byte) 0);
+        });
+
+        assertThat(Arrays.equals(echo.messages.take(), message)).isTrue();
     }
 
     @Test
@@ -242,12 +260,22 @@ class TransportTest {
 
         final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
         final CompletableFuture<Status> status = new CompletableFuture<>();
+        final CompletableFuture<Void> ready = new CompletableFuture<>();
         volatile Metadata details = new Metadata();
         private final Stream stream;
 
+        Caller(String method) {
+            stream = onLoop(() -> connection.call(method, null, null, this));
+        }
+
         Caller(byte[] request) {
-            stream = onLoop(() -> connection.call(METHOD, null, null, this));
+            this(METHOD);
             with(own -> own.sendOnly(request));
+        }
+
+        @Override
+        public void onReady() {
+            ready.complete(null);
         }
 
         void with(Consumer<Stream> action) {

@@ -9,6 +9,7 @@ final class ProtoWriter {
     private static final int VARINT = 0;
     private static final int LENGTH_DELIMITED = 2;
     private static final int LONGEST_VARINT = 10;
+    private static final int MOST_BYTES_KEPT = 64 << 10;
 
     private byte[] bytes;
     private int size;
@@ -19,6 +20,13 @@ final class ProtoWriter {
 
     int size() {
         return size;
+    }
+
+    /** Starts again in the same array, unless a large message has made it too large to keep. */
+    ProtoWriter clear() {
+        if (bytes.length > MOST_BYTES_KEPT) bytes = new byte[0];
+        size = 0;
+        return this;
     }
 
     void number(int field, long value) {
@@ -46,15 +54,15 @@ final class ProtoWriter {
     void presentText(int field, String text) {
         int mark = begin(field);
         reserve(text.length());
+        byte[] target = bytes;
+        int allBits = 0;
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
-            if (c >= 0x80) {
-                size = mark;
-                raw(text.getBytes(StandardCharsets.UTF_8));
-                break;
-            }
-            bytes[size++] = (byte) c;
+            allBits |= c;
+            target[mark + i] = (byte) c;
         }
+        if (allBits < 0x80) size += text.length();
+        else raw(text.getBytes(StandardCharsets.UTF_8));
         end(mark);
     }
 

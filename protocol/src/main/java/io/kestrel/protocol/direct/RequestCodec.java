@@ -14,49 +14,49 @@ import io.kestrel.protocol.Wire;
 
 /** Writes the {@code call} of a {@code Request}: the part that is the same in every attempt. */
 public final class RequestCodec {
-    private static final int TYPICAL_QUERY_BYTES = 96;
+    private static final ThreadLocal<ProtoWriter> SCRATCH = ThreadLocal.withInitial(() -> new ProtoWriter(1024));
 
     private RequestCodec() {}
 
     public static byte[] append(Append append) {
-        ProtoWriter out = new ProtoWriter(expectedBytes(append));
+        ProtoWriter out = SCRATCH.get().clear();
         write(out, Wire.Request.APPEND_FIELD_NUMBER, append);
-        return out.toByteArray();
+        return taken(out);
     }
 
     public static byte[] group(Group group) {
-        ProtoWriter out = new ProtoWriter(
-                group.members().stream().mapToInt(RequestCodec::expectedBytes).sum());
+        ProtoWriter out = SCRATCH.get().clear();
         int mark = out.begin(Wire.Request.GROUP_FIELD_NUMBER);
         write(out, Wire.Group.SHARED_FIELD_NUMBER, group.shared());
         for (Append member : group.members()) write(out, Wire.Group.MEMBERS_FIELD_NUMBER, member);
         out.end(mark);
-        return out.toByteArray();
+        return taken(out);
     }
 
     public static byte[] read(Read read) {
         ProtoWriter out =
-                new ProtoWriter(TYPICAL_QUERY_BYTES * read.selections().size());
+                SCRATCH.get().clear();
         int mark = out.begin(Wire.Request.READ_FIELD_NUMBER);
         for (Selection selection : read.selections()) write(out, Wire.Read.SELECTIONS_FIELD_NUMBER, selection);
         write(out, Wire.Read.AT_LEAST_FIELD_NUMBER, read.consistency());
         out.end(mark);
-        return out.toByteArray();
+        return taken(out);
     }
 
     public static byte[] lookUp(String key, Consistency consistency) {
-        ProtoWriter out = new ProtoWriter(TYPICAL_QUERY_BYTES);
+        ProtoWriter out = SCRATCH.get().clear();
         int mark = out.begin(Wire.Request.LOOK_UP_FIELD_NUMBER);
         out.text(Wire.LookUp.KEY_FIELD_NUMBER, key);
         write(out, Wire.LookUp.AT_LEAST_FIELD_NUMBER, consistency);
         out.end(mark);
-        return out.toByteArray();
+        return taken(out);
     }
 
-    private static int expectedBytes(Append append) {
-        int bytes = TYPICAL_QUERY_BYTES * (1 + append.condition().clauses().size());
-        for (Event event : append.events()) bytes += EventCodec.expectedBytes(event);
-        return bytes;
+    /** Clears the writer now too, or an idle thread would hold on to its last large request. */
+    private static byte[] taken(ProtoWriter out) {
+        byte[] request = out.toByteArray();
+        out.clear();
+        return request;
     }
 
     private static void write(ProtoWriter out, int field, Append append) {

@@ -23,7 +23,13 @@ public final class RequestsMessage {
         return out.size();
     }
 
+    /** Its bytes, which hold until it is cleared. */
     public Encoded finish() {
         return out.finish();
+    }
+
+    /** Makes it a ping again, so that one array can serve for every message of a thread. */
+    public void clear() {
+        out.clear();
     }
 }
