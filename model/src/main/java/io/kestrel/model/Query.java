@@ -15,7 +15,11 @@ public record Query(List<Item> items) {
         }
 
         public boolean matches(String type, List<String> eventTags) {
-            return (types.isEmpty() || types.contains(type)) && eventTags.containsAll(tags);
+            if (!types.isEmpty() && !types.contains(type)) return false;
+            for (int i = 0; i < tags.size(); i++) {
+                if (!eventTags.contains(tags.get(i))) return false;
+            }
+            return true;
         }
 
         public boolean matchesEverything() {
@@ -54,8 +58,8 @@ public record Query(List<Item> items) {
     }
 
     public boolean matches(Event event) {
-        for (Item item : items) {
-            if (item.matches(event.type(), event.tags())) return true;
+        for (int i = 0; i < items.size(); i++) {
+            if (items.get(i).matches(event.type(), event.tags())) return true;
         }
         return items.isEmpty();
     }

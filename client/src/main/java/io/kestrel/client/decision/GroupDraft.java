@@ -46,7 +46,9 @@ final class GroupDraft {
         List<Clause> clauses = new ArrayList<>();
         boolean missedAreFew = true;
         for (Decision.Bound<R> bound : decision.bounds) {
-            long wanted = matching(bound.limit().taken(), events).size();
+            long wanted = 0;
+            for (int i = 0; i < events.size(); i++)
+                wanted += bound.limit().taken().matches(events.get(i)) ? 1 : 0;
             if (wanted == 0) continue;
             long taken = current(bound.taken()).count();
             long givenBack =

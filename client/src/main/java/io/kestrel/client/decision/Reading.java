@@ -4,7 +4,6 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
-import io.kestrel.model.StoredEvent;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,10 +11,10 @@ import java.util.stream.Stream;
 /** What one selection found, and the position through which that is complete. */
 record Reading(List<Event> events, long count, Position asOf) {
     static Reading of(Matches matches, Position head) {
-        List<Event> events = matches.events().isEmpty()
-                ? List.of()
-                : matches.events().stream().map(StoredEvent::event).toList();
-        return new Reading(events, matches.count(), head);
+        Event[] events = new Event[matches.events().size()];
+        for (int i = 0; i < events.length; i++)
+            events[i] = matches.events().get(i).event();
+        return new Reading(List.of(events), matches.count(), head);
     }
 
     Optional<Event> newest() {

@@ -10,34 +10,48 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a lane knows. Readings may be as of different positions: each clause starts where its own reading ends, so all
  * of them are true together at the commit.
  */
 final class Readings {
-    private final Map<Selection, Reading> known = new HashMap<>();
+    /** A lone decision has no more, and asks with the very objects that it read, so nothing need be hashed. */
+    private static final int FEW = 16;
 
-    void replace(List<Selection> selections, ReadResult result) {
-        known.clear();
-        for (int i = 0; i < selections.size(); i++) {
-            known.put(selections.get(i), Reading.of(result.matches().get(i), result.head()));
-        }
+    private List<Selection> selections = List.of();
+    private Reading[] readings = {};
+    private @Nullable Map<Selection, Integer> indexes;
+
+    void replace(List<Selection> read, ReadResult result) {
+        selections = read;
+        indexes = null;
+        readings = new Reading[read.size()];
+        for (int i = 0; i < readings.length; i++)
+            readings[i] = Reading.of(result.matches().get(i), result.head());
     }
 
-    boolean cover(List<Selection> selections) {
-        return known.keySet().containsAll(selections);
+    boolean cover(List<Selection> wanted) {
+        if (selections.isEmpty()) return wanted.isEmpty();
+        for (Selection selection : wanted) {
+            if (indexOf(selection) < 0) return false;
+        }
+        return true;
     }
 
     Reading get(Selection selection) {
-        return Objects.requireNonNull(known.get(selection), "a selection was not read");
+        int index = indexOf(selection);
+        if (index < 0) throw new IllegalStateException("a selection was not read");
+        return readings[index];
     }
 
     /** Brings the readings behind these clauses up to the head of a conflict's complete list of missed events. */
     void catchUp(List<Clause> clauses, AppendResult.Missed missed) {
-        known.replaceAll((selection, reading) -> {
-            if (!missed.head().isAfter(reading.asOf()) || !guards(clauses, selection, reading)) return reading;
+        for (int i = 0; i < selections.size(); i++) {
+            Selection selection = selections.get(i);
+            Reading reading = readings[i];
+            if (!missed.head().isAfter(reading.asOf()) || !guards(clauses, selection, reading)) continue;
             List<Event> later = new ArrayList<>();
             for (StoredEvent stored : missed.events()) {
                 if (stored.position().isAfter(reading.asOf())
@@ -45,12 +59,25 @@ final class Readings {
                     later.add(stored.event());
                 }
             }
-            return reading.followedBy(later, selection, missed.head());
-        });
+            readings[i] = reading.followedBy(later, selection, missed.head());
+        }
     }
 
     void clear() {
-        known.clear();
+        selections = List.of();
+        indexes = null;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int indexOf(Selection selection) {
+        for (int i = 0; selections.size() <= FEW && i < selections.size(); i++) {
+            if (selections.get(i) == selection) return i;
+        }
+        if (indexes == null) {
+            indexes = new HashMap<>();
+            for (int i = 0; i < selections.size(); i++) indexes.put(selections.get(i), i);
+        }
+        return indexes.getOrDefault(selection, -1);
     }
 
     private static boolean guards(List<Clause> clauses, Selection selection, Reading reading) {

@@ -1,7 +1,7 @@
 package io.kestrel.client.transport;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 
 /** A message that is being sent, behind gRPC's prefix: a zero for "not compressed", and four bytes of length. */
 final class Outgoing {

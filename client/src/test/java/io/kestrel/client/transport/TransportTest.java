@@ -76,7 +76,10 @@ class TransportTest {
                 .addService(ServerServiceDefinition.builder("test.Test")
                         .addMethod(method, ServerCalls.asyncServerStreamingCall(handler))
                         .addMethod(
-                                method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).setFullMethodName(ECHO).build(),
+                                method.toBuilder()
+                                        .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                                        .setFullMethodName(ECHO)
+                                        .build(),
                                 ServerCalls.asyncBidiStreamingCall(answers -> answers))
                         .build())
                 .flowControlWindow(20_000)

@@ -65,8 +65,12 @@ public final class BoxOffice {
                     .map(latest -> latest.map(TicketEvents::freesSeat).orElse(true)));
         }
         Decision<Refusal> decision = Decision.given(free)
-                .<Refusal>then(facts ->
-                        free.stream().allMatch(facts::get) ? Verdict.append(events) : Verdict.no(Refusal.SEAT_TAKEN))
+                .<Refusal>then(facts -> {
+                    for (Fact<Boolean> seatIsFree : free) {
+                        if (!facts.get(seatIsFree)) return Verdict.no(Refusal.SEAT_TAKEN);
+                    }
+                    return Verdict.append(events);
+                })
                 .within(TicketEvents.ticketsOf(order.fan(), rules), Refusal.FAN_LIMIT);
         if (order.promo() != null)
             decision = decision.within(TicketEvents.usesOf(order.promo(), rules), Refusal.PROMO_USED_UP);

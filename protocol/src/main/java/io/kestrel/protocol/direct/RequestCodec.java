@@ -34,8 +34,7 @@ public final class RequestCodec {
     }
 
     public static byte[] read(Read read) {
-        ProtoWriter out =
-                SCRATCH.get().clear();
+        ProtoWriter out = SCRATCH.get().clear();
         int mark = out.begin(Wire.Request.READ_FIELD_NUMBER);
         for (Selection selection : read.selections()) write(out, Wire.Read.SELECTIONS_FIELD_NUMBER, selection);
         write(out, Wire.Read.AT_LEAST_FIELD_NUMBER, read.consistency());
