@@ -143,13 +143,17 @@ public final class Batch {
     }
 
     public StoredEvent event(long position) {
+        return EventRecord.decode(bytes, offsetOf(position), position);
+    }
+
+    int offsetOf(long position) {
         long first = firstPosition();
         check(
                 position >= first && position <= lastPosition(),
                 "position %d is not in the batch at %d",
                 position,
                 first);
-        return EventRecord.decode(bytes, eventOffsets[(int) (position - first)], position);
+        return eventOffsets[(int) (position - first)];
     }
 
     /** Allocates nothing for each event. */

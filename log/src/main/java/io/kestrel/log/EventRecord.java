@@ -2,6 +2,7 @@ package io.kestrel.log;
 
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayList;
@@ -84,11 +85,7 @@ final class EventRecord {
     static StoredEvent decode(byte[] bytes, int at, long position) {
         var in = new FieldReader(bytes);
         in.moveTo(at + HEADER_BYTES, at + length(bytes, at));
-        int flags = in.varint();
-        if ((flags & STARTS_APPEND) != 0) {
-            in.take(in.varint());
-            in.varint();
-        }
+        int flags = skipKey(in);
         String type = in.text();
         List<String> tags = new ArrayList<>();
         for (int left = in.varint(); left > 0; left--) tags.add(in.text());
@@ -96,6 +93,25 @@ final class EventRecord {
         Map<String, String> metadata = (flags & HAS_METADATA) != 0 ? readMetadata(in) : Map.of();
         var event = new Event(type, tags, Data.wrap(in.rest()), id, metadata);
         return new StoredEvent(new Position(position), Bytes.getLong(bytes, at + TIMESTAMP), event);
+    }
+
+    static void visit(byte[] bytes, int at, long position, FieldReader in, PackedEvents.Fields fields) {
+        int end = at + length(bytes, at);
+        in.moveTo(at + HEADER_BYTES, end);
+        int flags = skipKey(in);
+        fields.begin(position, Bytes.getLong(bytes, at + TIMESTAMP));
+        int typeLength = in.varint();
+        fields.type(bytes, in.take(typeLength), typeLength);
+        for (int left = in.varint(); left > 0; left--) {
+            int tagLength = in.varint();
+            fields.tag(bytes, in.take(tagLength), tagLength);
+        }
+        if ((flags & HAS_ID) != 0) fields.id(new UUID(in.fixedLong(), in.fixedLong()));
+        if ((flags & HAS_METADATA) != 0) {
+            for (int left = in.varint(); left > 0; left--) fields.metadata(in.text(), in.text());
+        }
+        int dataAt = in.take(0);
+        fields.data(bytes, dataAt, end - dataAt);
     }
 
     static void scan(byte[] bytes, int at, long position, FieldReader in, Batch.Visitor visitor) {
@@ -111,6 +127,16 @@ final class EventRecord {
             int tagLength = in.varint();
             visitor.tag(position, bytes, in.take(tagLength), tagLength);
         }
+    }
+
+    /** Returns the flags. */
+    private static int skipKey(FieldReader in) {
+        int flags = in.varint();
+        if ((flags & STARTS_APPEND) != 0) {
+            in.take(in.varint());
+            in.varint();
+        }
+        return flags;
     }
 
     /** Sorted, so that equal events have equal bytes. */

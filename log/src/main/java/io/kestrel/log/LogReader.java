@@ -1,6 +1,5 @@
 package io.kestrel.log;
 
-import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -120,7 +119,8 @@ final class LogReader {
         return record;
     }
 
-    StoredEvent event(long position) {
+    /** A verified {@link EventRecord}, at the start of the array. */
+    byte[] eventRecord(long position) {
         return read(
                 By.POSITION,
                 position,
@@ -145,7 +145,7 @@ final class LogReader {
         return read < payload.length ? null : LogRecord.verified(header, payload);
     }
 
-    private static @Nullable StoredEvent eventAt(FileChannel records, Offsets.Extent extent, long position)
+    private static byte @Nullable [] eventAt(FileChannel records, Offsets.Extent extent, long position)
             throws IOException {
         if (extent.offset() < 0) return null;
         long gap = (long) extent.nextOffset() - extent.offset();
@@ -159,7 +159,7 @@ final class LogReader {
             bytes = Arrays.copyOf(bytes, length);
             Disk.read(records, (long) extent.offset() + read, bytes, read);
         }
-        return EventRecord.isIntact(bytes, 0, position) ? EventRecord.decode(bytes, 0, position) : null;
+        return EventRecord.isIntact(bytes, 0, position) ? bytes : null;
     }
 
     private boolean isOwn(RecordHeader header) {

@@ -154,7 +154,11 @@ public final class SegmentLog implements AutoCloseable {
 
     /** One small read, and one more for its offset if the segment is old. */
     public StoredEvent event(long position) {
-        return reader.event(position);
+        return EventRecord.decode(eventRecord(position), 0, position);
+    }
+
+    byte[] eventRecord(long position) {
+        return reader.eventRecord(position);
     }
 
     /** The chained batch that holds {@code position}. */

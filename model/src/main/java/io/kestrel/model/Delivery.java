@@ -9,6 +9,6 @@ import java.util.List;
  */
 public record Delivery(List<StoredEvent> events, Position through) {
     public Delivery {
-        events = List.copyOf(events);
+        events = PackedEvents.orCopyOf(events);
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  */
 public record Matches(List<StoredEvent> events, long count, boolean truncated) {
     public Matches {
-        events = List.copyOf(events);
+        events = PackedEvents.orCopyOf(events);
     }
 
     public static Matches of(List<StoredEvent> events, boolean truncated) {

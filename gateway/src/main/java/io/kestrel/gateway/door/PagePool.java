@@ -3,6 +3,7 @@ package io.kestrel.gateway.door;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.model.Matches;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.Heap;
 import io.kestrel.node.Subscription;
@@ -40,6 +41,8 @@ final class PagePool {
     }
 
     static long sizeOf(List<StoredEvent> events) {
+        if (events instanceof PackedEvents packed)
+            return packed.sizeBytes() + (long) EVENT_OVERHEAD_BYTES * packed.size();
         long bytes = 0;
         for (StoredEvent stored : events) bytes += stored.event().data().size() + EVENT_OVERHEAD_BYTES;
         return bytes;

@@ -66,6 +66,10 @@ final class Envelope {
         }
     }
 
+    Request request() {
+        return PlainRequest.tryRead(bytes, offset, length) instanceof Request plain ? plain : Request.of(parse());
+    }
+
     Wire.Request parse() {
         return Decoder.parse(Wire.Request.getDefaultInstance(), bytes, offset, length);
     }

@@ -17,6 +17,7 @@ import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Encoded;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Objects;
 import java.util.Queue;
@@ -52,7 +53,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     private static final int UNWRITTEN_BYTES = 512 << 10;
 
-    private final ServerCall<byte[], Wire.Replies> call;
+    private final ServerCall<byte[], Encoded> call;
     private final EventExecutor loop;
     private final Desk desk;
     private final Client client;
@@ -77,7 +78,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     private boolean closed;
 
-    Exchange(ServerCall<byte[], Wire.Replies> call, EventExecutor loop, Desk desk, Supplier<NodeStatus> status) {
+    Exchange(ServerCall<byte[], Encoded> call, EventExecutor loop, Desk desk, Supplier<NodeStatus> status) {
         this.call = call;
         this.loop = loop;
         this.desk = desk;
@@ -220,8 +221,8 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         try {
             desk.requireHistory(message.pinned());
             charge = desk.admit(client, bytes);
-            Wire.Request request = from.parse();
-            pass.require(request.hasAppend() || request.hasGroup() ? Grant.APPEND : Grant.READ);
+            Request request = from.request();
+            pass.require(request.ask() instanceof Request.Appending ? Grant.APPEND : Grant.READ);
             ticket = new Ticket(request, charge, onDone);
             outcome = ticket.submit(
                     request, desk, new Caller(client.id(), message.arrivalNanos() + timeoutNanos(request)));
@@ -246,8 +247,8 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         if (!closed) outbox.add(ticket);
     }
 
-    private static long timeoutNanos(Wire.Request request) {
-        long millis = Integer.toUnsignedLong(request.getTimeoutMillis());
+    private static long timeoutNanos(Request request) {
+        long millis = request.timeoutMillis();
         if (millis == 0) return Desk.DEFAULT_TIMEOUT.toNanos();
         return Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Desk.LONGEST_TIMEOUT.toNanos());
     }

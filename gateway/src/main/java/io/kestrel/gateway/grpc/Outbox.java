@@ -7,6 +7,8 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.EventStore;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Encoded;
+import io.kestrel.protocol.direct.RepliesMessage;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -16,19 +18,20 @@ final class Outbox {
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final long MEMBERS_CHECK_NANOS = 50_000_000;
 
-    private final ServerCall<byte[], Wire.Replies> call;
+    private final ServerCall<byte[], Encoded> call;
     private final EventStore store;
     private final String nodeId;
     private final Budget.Share share;
 
-    private Wire.Replies.@Nullable Builder message;
-    private int messageBytes;
+    private @Nullable RepliesMessage message;
+    private @Nullable Member lastLeader;
+    private Wire.Replies leaderNews = Wire.Replies.getDefaultInstance();
     private long heldBytes;
     private boolean toldHistory;
     private List<Member> members;
     private long membersCheckedNanos = System.nanoTime();
 
-    Outbox(ServerCall<byte[], Wire.Replies> call, EventStore store, String nodeId, Budget.Share share) {
+    Outbox(ServerCall<byte[], Encoded> call, EventStore store, String nodeId, Budget.Share share) {
         this.call = call;
         this.store = store;
         this.nodeId = nodeId;
@@ -38,48 +41,65 @@ final class Outbox {
 
     /** A large reply is charged to the connection until it has been written, so a slow reader cannot pile them up. */
     void add(Ticket ticket) {
-        Wire.Reply reply = ticket.reply();
-        int bytes = reply.getSerializedSize();
-        if (bytes > Desk.SMALL_ANSWER_BYTES || !call.isReady()) {
-            if (share.tryHold(bytes)) heldBytes += bytes;
-            else reply = ticket.shortReply();
+        RepliesMessage replies = message();
+        int before = replies.sizeBytes();
+        ticket.writeReply(replies);
+        int bytes = replies.sizeBytes() - before;
+        if (before > 0 && before + bytes > MESSAGE_BYTES) {
+            // A large reply travels alone, so that no message is much larger than the largest reply.
+            replies.cutTo(before);
+            flush();
+            add(ticket);
+        } else if (bytes > Desk.SMALL_ANSWER_BYTES || !call.isReady()) {
+            if (share.tryHold(bytes)) {
+                heldBytes += bytes;
+            } else {
+                replies.cutTo(before);
+                replies.add(ticket.shortReply());
+            }
         }
-        add(reply);
+        if (message().sizeBytes() >= MESSAGE_BYTES) flush();
     }
 
     void add(Wire.Reply reply) {
-        int bytes = reply.getSerializedSize();
-        if (messageBytes + bytes > MESSAGE_BYTES) flush();
-        message().addReplies(reply);
-        messageBytes += bytes;
+        if (message().sizeBytes() + reply.getSerializedSize() > MESSAGE_BYTES) flush();
+        message().add(reply);
     }
 
     void addPong(NodeStatus status) {
         flush();
         toldHistory = false;
-        message()
-                .setPong(Wire.Pong.newBuilder()
-                        .setReady(status.ready())
-                        .setIsLeader(status.role() == NodeStatus.Role.LEADER)
-                        .setTerm(status.term()));
+        var pong = Wire.Pong.newBuilder()
+                .setReady(status.ready())
+                .setIsLeader(status.role() == NodeStatus.Role.LEADER)
+                .setTerm(status.term());
+        message().add(Wire.Replies.newBuilder().setPong(pong).build());
     }
 
     void flush() {
-        Wire.Replies.Builder full = message;
-        if (full == null) return;
+        RepliesMessage full = message;
         message = null;
-        messageBytes = 0;
+        if (full == null || full.sizeBytes() == 0) return;
         UUID history = toldHistory ? null : store.history();
         if (history != null) {
-            full.setHistory(history.toString());
+            full.add(Wire.Replies.newBuilder().setHistory(history.toString()).build());
             toldHistory = true;
         }
         Member leader = store.leader();
-        if (leader != null && !leader.id().equals(nodeId)) {
-            full.setLeader(Wire.Leader.newBuilder().setId(leader.id()).setGrpcAddress(leader.grpcAddress()));
+        if (leader != null && !leader.id().equals(nodeId)) full.add(newsOf(leader));
+        if (membersHaveChanged())
+            full.add(Wire.Replies.newBuilder().setMembersChanged(true).build());
+        call.sendMessage(full.finish());
+    }
+
+    private Wire.Replies newsOf(Member leader) {
+        if (!leader.equals(lastLeader)) {
+            lastLeader = leader;
+            leaderNews = Wire.Replies.newBuilder()
+                    .setLeader(Wire.Leader.newBuilder().setId(leader.id()).setGrpcAddress(leader.grpcAddress()))
+                    .build();
         }
-        if (membersHaveChanged()) full.setMembersChanged(true);
-        call.sendMessage(full.build());
+        return leaderNews;
     }
 
     /** A client that learnt of new members only when it next asked could be left knowing none that still run. */
@@ -99,8 +119,8 @@ final class Outbox {
         heldBytes = 0;
     }
 
-    private Wire.Replies.Builder message() {
-        if (message == null) message = Wire.Replies.newBuilder();
+    private RepliesMessage message() {
+        if (message == null) message = new RepliesMessage();
         return message;
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.grpc;
 
 import io.kestrel.model.Event;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.StoredEvent;
 import java.util.List;
 
@@ -23,7 +24,9 @@ public final class Pieces {
         int from = 0;
         int bytes = 0;
         for (int i = 0; i < events.size(); i++) {
-            int eventBytes = mostBytesOf(events.get(i).event());
+            int eventBytes = events instanceof PackedEvents packed
+                    ? FRAMING_BYTES + packed.sizeBytes(i) * 5 / 4
+                    : mostBytesOf(events.get(i).event());
             if (i > from && bytes + eventBytes > PIECE_BYTES) {
                 sink.accept(events.subList(from, i), false);
                 from = i;

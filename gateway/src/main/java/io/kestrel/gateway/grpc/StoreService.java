@@ -1,5 +1,6 @@
 package io.kestrel.gateway.grpc;
 
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.door.Call;
 import io.kestrel.gateway.door.Desk;
@@ -16,6 +17,7 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.PageCodec;
 import java.util.List;
@@ -23,13 +25,17 @@ import java.util.function.Consumer;
 
 /** {@code kestrel.v1.Store}. */
 final class StoreService {
+    private static final MethodDescriptor<Encoded, Encoded> EXCHANGE = StoreGrpc.getExchangeMethod().toBuilder(
+                    Encoded.MARSHALLER, Encoded.MARSHALLER)
+            .build();
+
     private StoreService() {}
 
     static ServerServiceDefinition bind(Desk desk, Transport transport) {
         var status = new RecentStatus(desk.store());
         return new Service(StoreGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
                 .raw(
-                        StoreGrpc.getExchangeMethod(),
+                        EXCHANGE,
                         (call, headers) -> new Exchange(call, transport.currentLoop(), desk, status).open(headers))
                 .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))

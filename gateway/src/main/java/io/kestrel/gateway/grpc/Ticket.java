@@ -1,8 +1,8 @@
 package io.kestrel.gateway.grpc;
 
 import io.kestrel.gateway.door.Desk;
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
@@ -11,9 +11,9 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Caller;
-import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.RepliesMessage;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -30,18 +30,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ticket implements BiConsumer<Object, Throwable> {
     private final Consumer<Ticket> onDone;
-    private final Wire.Request.CallCase kind;
     private final long id;
     private final long charge;
-
-    private int members = 1;
+    private final boolean isAppend;
+    private boolean lone;
+    private int members;
     private Map<Integer, String> madeKeys = Map.of();
     private @Nullable Object result;
     private @Nullable Throwable failure;
 
-    Ticket(Wire.Request request, long charge, Consumer<Ticket> onDone) {
-        this.kind = request.getCallCase();
-        this.id = request.getId();
+    Ticket(Request request, long charge, Consumer<Ticket> onDone) {
+        this.id = request.id();
+        this.isAppend = request.ask() instanceof Request.Appending;
         this.charge = charge;
         this.onDone = onDone;
     }
@@ -51,38 +51,23 @@ final class Ticket implements BiConsumer<Object, Throwable> {
     }
 
     /** Throws only if the request has not reached the store. */
-    CompletableFuture<?> submit(Wire.Request request, Desk desk, Caller caller) {
-        FromWire.requireKnownFields(request);
-        return switch (kind) {
-            case APPEND -> {
-                Append append = FromWire.append(request.getAppend());
-                Limits.validate(append);
-                if (request.getAppend().getKey().isEmpty()) madeKeys = Map.of(0, append.key());
-                yield desk.append(Group.of(append), caller);
-            }
-            case GROUP -> {
-                Group group = FromWire.group(request.getGroup());
-                Limits.validate(group);
-                noteMembers(request.getGroup(), group);
+    CompletableFuture<?> submit(Request request, Desk desk, Caller caller) {
+        return switch (request.ask()) {
+            case Request.Appending appending -> {
+                Group group = appending.group();
+                if (appending.lone()) Limits.validate(group.members().getFirst());
+                else Limits.validate(group);
+                noteMembers(appending);
                 yield desk.append(group, caller);
             }
-            case READ -> {
-                Read read = FromWire.read(request.getRead());
+            case Request.Reading(Read read) -> {
                 Limits.validate(read);
                 yield desk.store().read(read, caller);
             }
-            case LOOK_UP -> {
-                Wire.LookUp lookUp = request.getLookUp();
-                FromWire.requireKnownFields(lookUp);
-                Limits.validateKey(lookUp.getKey());
-                yield desk.store()
-                        .lookUp(
-                                lookUp.getKey(),
-                                FromWire.consistency(lookUp.hasAtLeast(), lookUp.getAtLeast()),
-                                caller);
+            case Request.LookingUp(String key, Consistency consistency) -> {
+                Limits.validateKey(key);
+                yield desk.store().lookUp(key, consistency, caller);
             }
-            case CALL_NOT_SET ->
-                throw InvalidRequestException.malformed("call", "is missing; set append, group, read or look_up");
         };
     }
 
@@ -97,18 +82,24 @@ final class Ticket implements BiConsumer<Object, Throwable> {
         failure = error;
     }
 
-    Wire.Reply reply() {
-        if (isAppend()) return appendReply(true);
-        if (failure != null) return rejection(id, failure);
-        var reply = Wire.Reply.newBuilder().setId(id);
-        if (result instanceof ReadResult read) reply.setRead(ToWire.readResult(read));
-        if (result instanceof KeyLookup lookup) reply.setLookUp(ToWire.keyLookup(lookup));
-        return reply.build();
+    void writeReply(RepliesMessage message) {
+        if (lone
+                && madeKeys.isEmpty()
+                && result instanceof List<?> answers
+                && answers.getFirst() instanceof AppendResult.Committed committed) message.add(id, committed);
+        else if (isAppend) message.add(appendReply(true));
+        else if (result instanceof ReadResult read) message.add(id, read);
+        else if (result instanceof KeyLookup lookup)
+            message.add(Wire.Reply.newBuilder()
+                    .setId(id)
+                    .setLookUp(ToWire.keyLookup(lookup))
+                    .build());
+        else message.add(rejection(id, Objects.requireNonNull(failure)));
     }
 
-    /** For when there is no room for {@link #reply()}. A read can be refused, but an append's answer stands. */
+    /** For when there is no room for the whole reply. A read can be refused, but an append's answer stands. */
     Wire.Reply shortReply() {
-        return isAppend() ? appendReply(false) : rejection(id, Desk.overloaded());
+        return isAppend ? appendReply(false) : rejection(id, Desk.overloaded());
     }
 
     static Wire.Reply rejection(long id, Throwable failure) {
@@ -119,17 +110,13 @@ final class Ticket implements BiConsumer<Object, Throwable> {
         return reply.build();
     }
 
-    private boolean isAppend() {
-        return kind == Wire.Request.CallCase.APPEND || kind == Wire.Request.CallCase.GROUP;
-    }
-
-    private void noteMembers(Wire.Group wire, Group group) {
-        members = group.members().size();
+    private void noteMembers(Request.Appending appending) {
+        lone = appending.lone();
+        members = appending.group().members().size();
+        if (appending.keyless().isEmpty()) return;
         madeKeys = new HashMap<>();
-        for (int i = 0; i < members; i++) {
-            if (wire.getMembers(i).getKey().isEmpty())
-                madeKeys.put(i, group.members().get(i).key());
-        }
+        for (int member : appending.keyless())
+            madeKeys.put(member, appending.group().members().get(member).key());
     }
 
     private Wire.Reply appendReply(boolean withMissed) {
@@ -137,8 +124,7 @@ final class Ticket implements BiConsumer<Object, Throwable> {
                 ? (List<?>) Objects.requireNonNull(result)
                 : Collections.nCopies(members, Desk.unknownAfter(failure));
         var reply = Wire.Reply.newBuilder().setId(id);
-        if (kind == Wire.Request.CallCase.APPEND)
-            return reply.setAppend(answer(answers, 0, withMissed)).build();
+        if (lone) return reply.setAppend(answer(answers, 0, withMissed)).build();
         var group = Wire.GroupResult.newBuilder();
         for (int i = 0; i < members; i++) group.addResults(answer(answers, i, withMissed));
         return reply.setGroup(group).build();

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,6 +11,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -19,6 +21,7 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +71,31 @@ class ProtobufFuzzTest {
             }
             assertThat(requests).isEqualTo(parsedWhole(input));
             requests.forEach(ProtobufFuzzTest::understand);
+        });
+    }
+
+    @Test
+    void whatIsReadWithoutTheGeneratedParserMeansWhatThatWouldSay() {
+        Read read = Read.of(
+                Selection.latest(QUERY).before(Position.of(9)),
+                Selection.count(QUERY).after(Position.of(300)));
+        List<byte[]> requests = Stream.of(
+                        Wire.Request.newBuilder().setAppend(ToWire.append(APPEND.askingForMissed())),
+                        Wire.Request.newBuilder()
+                                .setGroup(ToWire.group(new Group(APPEND.condition(), Collections.nCopies(5, APPEND)))),
+                        Wire.Request.newBuilder().setRead(ToWire.read(read)),
+                        Wire.Request.newBuilder().setRead(ToWire.read(read.with(Consistency.ANY))))
+                .map(request ->
+                        request.setId(1000).setTimeoutMillis(5000).build().toByteArray())
+                .toList();
+        for (byte[] request : requests)
+            assertThat(PlainRequest.tryRead(request, 0, request.length)).isNotNull();
+
+        Mutator.fuzz(requests, FRAGMENTS, input -> {
+            Request plain = PlainRequest.tryRead(input, 0, input.length);
+            if (plain == null) throw InvalidRequestException.malformed("request", "is left to the generated parser");
+            assertThatCode(() -> assertThat(plain).isEqualTo(Request.of(Wire.Request.parseFrom(input))))
+                    .doesNotThrowAnyException();
         });
     }
 

@@ -2,19 +2,16 @@ package io.kestrel.node.read;
 
 import io.kestrel.index.IndexView;
 import io.kestrel.log.Batch;
-import io.kestrel.model.Limits;
+import io.kestrel.log.EventPack;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Selection;
-import io.kestrel.model.StoredEvent;
 import io.kestrel.node.state.AppliedLog;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers selections from one view, until a budget of bytes is spent. It always has room for a first event. */
 public final class PageReader {
     /** What an event takes on the wire besides its contents. */
-    private static final int FRAMING_BYTES = 64;
+    private static final int FRAMING_BYTES = 48;
 
     private static final int POSITIONS_AT_ONCE = 1024;
 
@@ -42,16 +39,15 @@ public final class PageReader {
             return Matches.counted(view.count(selection.query(), after, through));
 
         boolean backwards = selection.mode() == Selection.Mode.BACKWARDS;
-        List<StoredEvent> events = new ArrayList<>();
+        var events = new EventPack.Builder();
         while (true) {
             // One more than is wanted, since that one tells whether the answer is cut short.
             int asked = (int) Math.min(POSITIONS_AT_ONCE, selection.limit() - events.size()) + 1;
             long[] positions = view.find(selection.query(), after, through, backwards, asked);
-            for (int i = 0; i < positions.length; i++) {
-                if (events.size() == selection.limit() || bytesLeft <= 0) return Matches.of(events, true);
-                events.add(read(positions, i));
-            }
-            if (positions.length < asked) return Matches.of(events, false);
+            if (positions.length == 0 && events.size() == 0) return Matches.counted(0);
+            int wanted = (int) Math.min(positions.length, selection.limit() - events.size());
+            boolean truncated = read(positions, wanted, events) < positions.length;
+            if (truncated || positions.length < asked) return Matches.of(events.build(), truncated);
             if (backwards) through = positions[asked - 1] - 1;
             else after = positions[asked - 1];
         }
@@ -60,20 +56,32 @@ public final class PageReader {
     /** @param lastIsBeyond the last position only shows that more events match */
     Matches page(long[] positions, boolean lastIsBeyond) {
         int wanted = lastIsBeyond ? positions.length - 1 : positions.length;
-        List<StoredEvent> events = new ArrayList<>();
-        for (int i = 0; i < wanted && bytesLeft > 0; i++) events.add(read(positions, i));
-        return Matches.of(events, events.size() < positions.length);
+        var events = new EventPack.Builder();
+        boolean truncated = read(positions, wanted, events) < positions.length;
+        return Matches.of(events.build(), truncated);
     }
 
-    private StoredEvent read(long[] positions, int i) {
+    /** Returns how many of the first {@code wanted} the budget had room for. */
+    private int read(long[] positions, int wanted, EventPack.Builder events) {
+        events.expect(wanted, bytesLeft);
+        int done = 0;
+        for (; done < wanted && bytesLeft > 0; done++) {
+            int before = events.sizeBytes();
+            if (batchFor(positions, done) instanceof Batch whole) events.add(whole, positions[done]);
+            else applied.addStoredEvent(events, positions[done]);
+            bytesLeft -= FRAMING_BYTES + events.sizeBytes() - before;
+        }
+        return done;
+    }
+
+    /** Null if the event is on the disk, and best read alone. */
+    private @Nullable Batch batchFor(long[] positions, int i) {
         long position = positions[i];
         if (batch == null || position < batch.firstPosition() || position > batch.lastPosition()) {
             boolean dense = i + DENSE_MATCHES < positions.length
                     && Math.abs(positions[i + DENSE_MATCHES] - position) <= DENSE_SPAN;
-            batch = dense ? applied.batchAt(position) : null;
+            batch = dense ? applied.batchAt(position) : applied.recentBatchAt(position);
         }
-        StoredEvent stored = batch != null ? batch.event(position) : applied.event(position);
-        bytesLeft -= FRAMING_BYTES + Limits.sizeOf(stored.event());
-        return stored;
+        return batch;
     }
 }

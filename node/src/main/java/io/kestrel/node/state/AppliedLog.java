@@ -5,6 +5,7 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.log.Batch;
 import io.kestrel.log.BatchCursor;
 import io.kestrel.log.ChainHead;
+import io.kestrel.log.EventPack;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayDeque;
@@ -84,6 +85,11 @@ public final class AppliedLog {
 
     public StoredEvent event(long position) {
         return recentBatchAt(position) instanceof Batch recent ? recent.event(position) : log.event(position);
+    }
+
+    /** Reads the event alone. The caller has found that its batch is no longer in memory. */
+    public void addStoredEvent(EventPack.Builder pack, long position) {
+        pack.add(log, position);
     }
 
     /** Only for positions through {@link #durableThrough()}. */

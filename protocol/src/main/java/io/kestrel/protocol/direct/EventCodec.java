@@ -1,4 +1,6 @@
 package io.kestrel.protocol.direct;
+import io.kestrel.model.PackedEvents;
+import java.util.List;
 
 import io.kestrel.model.Event;
 import io.kestrel.model.StoredEvent;
@@ -9,6 +11,8 @@ final class EventCodec {
     private static final int ENTRY_KEY = 1;
     private static final int ENTRY_VALUE = 2;
     private static final int TYPICAL_NAME_BYTES = 160;
+
+    private static final int PACKED_GROWTH_BYTES = 16;
 
     private EventCodec() {}
 
@@ -26,7 +30,19 @@ final class EventCodec {
         out.end(mark);
     }
 
-    static void write(ProtoWriter out, int field, StoredEvent stored) {
+    static int expectedBytes(List<StoredEvent> events) {
+        if (events instanceof PackedEvents packed) return packed.sizeBytes() + PACKED_GROWTH_BYTES * packed.size();
+        int bytes = 0;
+        for (StoredEvent stored : events) bytes += expectedBytes(stored.event());
+        return bytes;
+    }
+
+    static void write(ProtoWriter out, int field, List<StoredEvent> events) {
+        if (events instanceof PackedEvents packed) packed.forEachField(new PackedWriter(out, field));
+        else for (StoredEvent stored : events) write(out, field, stored);
+    }
+
+    private static void write(ProtoWriter out, int field, StoredEvent stored) {
         int mark = out.begin(field);
         out.number(Wire.StoredEvent.POSITION_FIELD_NUMBER, stored.position().value());
         out.number(Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER, stored.timestampMillis());
@@ -34,7 +50,7 @@ final class EventCodec {
         out.end(mark);
     }
 
-    private static void writeMetadata(ProtoWriter out, String name, String value) {
+    static void writeMetadata(ProtoWriter out, String name, String value) {
         int mark = out.begin(Wire.Event.METADATA_FIELD_NUMBER);
         out.presentText(ENTRY_KEY, name);
         out.presentText(ENTRY_VALUE, value);

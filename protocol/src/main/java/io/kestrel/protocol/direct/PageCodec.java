@@ -23,20 +23,14 @@ public final class PageCodec {
     private PageCodec() {}
 
     private static void writeDelivery(ProtoWriter out, EventPage page) {
-        for (StoredEvent stored : page.matches().events())
-            EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, stored);
+        EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, page.matches().events());
         out.number(Wire.Delivery.THROUGH_FIELD_NUMBER, page.reach().value());
         out.text(Wire.Delivery.HISTORY_FIELD_NUMBER, page.history());
     }
 
     private static void writePage(ProtoWriter out, EventPage page) {
         out.number(Wire.Page.HEAD_FIELD_NUMBER, page.reach().value());
-        int mark = out.begin(Wire.Page.MATCHES_FIELD_NUMBER);
-        for (StoredEvent stored : page.matches().events())
-            EventCodec.write(out, Wire.Matches.EVENTS_FIELD_NUMBER, stored);
-        out.number(Wire.Matches.COUNT_FIELD_NUMBER, page.matches().count());
-        out.flag(Wire.Matches.TRUNCATED_FIELD_NUMBER, page.matches().truncated());
-        out.end(mark);
+        RepliesMessage.write(out, Wire.Page.MATCHES_FIELD_NUMBER, page.matches());
         out.text(Wire.Page.HISTORY_FIELD_NUMBER, page.history());
     }
 
@@ -45,10 +39,8 @@ public final class PageCodec {
         var pages = new MethodDescriptor.Marshaller<EventPage>() {
             @Override
             public InputStream stream(EventPage page) {
-                int expectedBytes = 64;
-                for (StoredEvent stored : page.matches().events())
-                    expectedBytes += EventCodec.expectedBytes(stored.event());
-                ProtoWriter out = new ProtoWriter(expectedBytes);
+                ProtoWriter out = new ProtoWriter(
+                        64 + EventCodec.expectedBytes(page.matches().events()));
                 writer.accept(out, page);
                 return Encoded.MARSHALLER.stream(out.finish());
             }

@@ -67,10 +67,19 @@ final class ProtoWriter {
     }
 
     void bytes(int field, byte[] value) {
-        if (value.length == 0) return;
-        reserve(2 * LONGEST_VARINT);
-        size = putVarint(putVarint(size, (long) field << 3 | LENGTH_DELIMITED), value.length);
-        raw(value);
+        if (value.length > 0) presentBytes(field, value, 0, value.length);
+    }
+
+    void presentBytes(int field, byte[] source, int offset, int length) {
+        reserve(2 * LONGEST_VARINT + length);
+        size = putVarint(putVarint(size, (long) field << 3 | LENGTH_DELIMITED), length);
+        System.arraycopy(source, offset, bytes, size, length);
+        size += length;
+    }
+
+    /** Forgets what was written after {@link #size()} gave this. */
+    void cutTo(int earlierSize) {
+        size = earlierSize;
     }
 
     /** Fields that are encoded already. */

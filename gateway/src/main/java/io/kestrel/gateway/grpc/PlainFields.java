@@ -1,0 +1,95 @@
+package io.kestrel.gateway.grpc;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Walks protobuf fields as every common encoder writes them, and throws {@link Unusual} at anything else. */
+final class PlainFields {
+    /** Not an error: the generated parser will judge those bytes. */
+    static final class Unusual extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unusual() {
+            super(null, null, false, false);
+        }
+    }
+
+    private static final int VARINT = 0;
+    private static final int LENGTH_DELIMITED = 2;
+
+    private final byte[] bytes;
+    private int at;
+    private int end;
+    private int wireType;
+
+    PlainFields(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.at = offset;
+        this.end = offset + length;
+    }
+
+    /** The number of the next field, or 0 at the end of the message. */
+    int next() {
+        if (at == end) return 0;
+        int tag = bytes[at++];
+        if (tag < 8) throw new Unusual();
+        wireType = tag & 7;
+        return tag >> 3;
+    }
+
+    long number() {
+        if (wireType != VARINT) throw new Unusual();
+        return varint();
+    }
+
+    long numberUpTo(long most) {
+        long number = number();
+        if (number > most) throw new Unusual();
+        return number;
+    }
+
+    String text() {
+        int length = length();
+        String text = new String(bytes, at, length, StandardCharsets.UTF_8);
+        // This is what bytes that are not UTF-8 turn into.
+        if (text.indexOf('\uFFFD') >= 0) throw new Unusual();
+        at += length;
+        return text;
+    }
+
+    byte[] bytes() {
+        int length = length();
+        at += length;
+        return Arrays.copyOfRange(bytes, at - length, at);
+    }
+
+    /** Steps into a nested message. Pass the result to {@link #leave} at its end. */
+    int enter() {
+        int outerEnd = end;
+        int length = length();
+        end = at + length;
+        return outerEnd;
+    }
+
+    void leave(int outerEnd) {
+        end = outerEnd;
+    }
+
+    private int length() {
+        if (wireType != LENGTH_DELIMITED) throw new Unusual();
+        long length = varint();
+        if (length > end - at) throw new Unusual();
+        return (int) length;
+    }
+
+    /** Nine bytes at most, so it is never negative. */
+    private long varint() {
+        long value = 0;
+        for (int shift = 0; shift < 63 && at < end; shift += 7) {
+            byte next = bytes[at++];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) return value;
+        }
+        throw new Unusual();
+    }
+}

@@ -1,0 +1,255 @@
+package io.kestrel.gateway.grpc;
+
+import io.kestrel.gateway.grpc.PlainFields.Unusual;
+import io.kestrel.model.Append;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.Wire;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an ordinary append or read straight into the model, with no generated objects between. It never finds fault:
+ * whatever is large, odd or wrong is left to the generated parser, so that one place says what is Invalid and why.
+ */
+final class PlainRequest {
+    /** Beyond this, {@link Decoder} counts a request's fields before anything is built from them. */
+    private static final int MOST_BYTES = 64 << 10;
+
+    private static final int ENTRY_KEY = 1;
+    private static final int ENTRY_VALUE = 2;
+
+    private final PlainFields in;
+
+    private PlainRequest(PlainFields in) {
+        this.in = in;
+    }
+
+    static @Nullable Request tryRead(byte[] bytes, int offset, int length) {
+        if (length > MOST_BYTES) return null;
+        try {
+            return new PlainRequest(new PlainFields(bytes, offset, length)).request();
+        } catch (Unusual | InvalidRequestException _) {
+            return null;
+        }
+    }
+
+    private Request request() {
+        long id = 0;
+        long timeoutMillis = 0;
+        Request.Ask ask = null;
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Request.ID_FIELD_NUMBER -> id = in.number();
+                case Wire.Request.TIMEOUT_MILLIS_FIELD_NUMBER -> timeoutMillis = in.numberUpTo(Integer.MAX_VALUE);
+                case Wire.Request.APPEND_FIELD_NUMBER ->
+                    ask = once(ask, new Request.Appending(Group.of(append()), true, Set.of()));
+                case Wire.Request.GROUP_FIELD_NUMBER ->
+                    ask = once(ask, new Request.Appending(group(), false, Set.of()));
+                case Wire.Request.READ_FIELD_NUMBER -> ask = once(ask, new Request.Reading(read()));
+                default -> throw new Unusual();
+            }
+        }
+        if (ask == null) throw new Unusual();
+        return new Request(id, timeoutMillis, ask);
+    }
+
+    private Group group() {
+        List<Clause> shared = List.of();
+        List<Append> members = List.of();
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Group.SHARED_FIELD_NUMBER -> shared = plus(shared, clause());
+                case Wire.Group.MEMBERS_FIELD_NUMBER -> members = plus(members, append());
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Group(new Condition(shared), members);
+    }
+
+    private Append append() {
+        List<Event> events = List.of();
+        List<Clause> clauses = List.of();
+        String key = "";
+        boolean wantsMissed = false;
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Append.EVENTS_FIELD_NUMBER -> events = plus(events, event());
+                case Wire.Append.CONDITION_FIELD_NUMBER -> clauses = plus(clauses, clause());
+                case Wire.Append.KEY_FIELD_NUMBER -> key = in.text();
+                case Wire.Append.WANTS_MISSED_FIELD_NUMBER -> wantsMissed = in.number() != 0;
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        if (key.isEmpty()) throw new Unusual();
+        return new Append(events, new Condition(clauses), key, wantsMissed);
+    }
+
+    private Event event() {
+        String type = "";
+        List<String> tags = List.of();
+        Data data = Data.EMPTY;
+        String id = "";
+        Map<String, String> metadata = Map.of();
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Event.TYPE_FIELD_NUMBER -> type = in.text();
+                case Wire.Event.TAGS_FIELD_NUMBER -> tags = plus(tags, in.text());
+                case Wire.Event.DATA_FIELD_NUMBER -> data = Data.wrap(in.bytes());
+                case Wire.Event.ID_FIELD_NUMBER -> id = in.text();
+                case Wire.Event.METADATA_FIELD_NUMBER -> metadata = withEntry(metadata);
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Event(type, tags, data, FromWire.uuid("id", id), metadata);
+    }
+
+    private Map<String, String> withEntry(Map<String, String> entries) {
+        String name = "";
+        String value = "";
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case ENTRY_KEY -> name = in.text();
+                case ENTRY_VALUE -> value = in.text();
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        Map<String, String> all = entries.isEmpty() ? new HashMap<>() : entries;
+        all.put(name, value);
+        Limits.validateMetadataCount(all.size());
+        return all;
+    }
+
+    private Clause clause() {
+        Query query = null;
+        long after = 0;
+        long tolerate = 0;
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Clause.QUERY_FIELD_NUMBER -> query = once(query, query());
+                case Wire.Clause.AFTER_FIELD_NUMBER -> after = in.number();
+                case Wire.Clause.TOLERATE_FIELD_NUMBER -> tolerate = in.number();
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Clause(query == null ? Query.ALL : query, Position.of(after), tolerate);
+    }
+
+    private Read read() {
+        List<Selection> selections = List.of();
+        Consistency consistency = Consistency.FRESH;
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Read.SELECTIONS_FIELD_NUMBER -> selections = plus(selections, selection());
+                case Wire.Read.AT_LEAST_FIELD_NUMBER -> consistency = FromWire.consistency(true, in.number());
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Read(selections, consistency);
+    }
+
+    private Selection selection() {
+        Query query = null;
+        Position after = Position.START;
+        Position before = Position.END;
+        Selection.Mode mode = Selection.Mode.FORWARDS;
+        long limit = Selection.NO_LIMIT;
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Selection.QUERY_FIELD_NUMBER -> query = once(query, query());
+                case Wire.Selection.AFTER_FIELD_NUMBER -> after = Position.of(in.number());
+                case Wire.Selection.BEFORE_FIELD_NUMBER -> before = Position.of(in.number());
+                case Wire.Selection.MODE_FIELD_NUMBER -> mode = mode();
+                case Wire.Selection.LIMIT_FIELD_NUMBER -> limit = in.number();
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Selection(query == null ? Query.ALL : query, after, before, mode, limit);
+    }
+
+    private Selection.Mode mode() {
+        return switch ((int) in.numberUpTo(Integer.MAX_VALUE)) {
+            case Wire.Selection.Mode.FORWARDS_VALUE -> Selection.Mode.FORWARDS;
+            case Wire.Selection.Mode.BACKWARDS_VALUE -> Selection.Mode.BACKWARDS;
+            case Wire.Selection.Mode.COUNT_VALUE -> Selection.Mode.COUNT;
+            default -> throw new Unusual();
+        };
+    }
+
+    private Query query() {
+        List<Query.Item> items = List.of();
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Query.ITEMS_FIELD_NUMBER -> items = plus(items, item());
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Query(items);
+    }
+
+    private Query.Item item() {
+        List<String> types = List.of();
+        List<String> tags = List.of();
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.QueryItem.TYPES_FIELD_NUMBER -> types = plus(types, in.text());
+                case Wire.QueryItem.TAGS_FIELD_NUMBER -> tags = plus(tags, in.text());
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Query.Item(types, tags);
+    }
+
+    /** Protobuf would merge a second one into the first. */
+    private static <T> T once(@Nullable T earlier, T value) {
+        if (earlier != null) throw new Unusual();
+        return value;
+    }
+
+    /** Most lists are short, and the model keeps an immutable one without copying it. */
+    private static <T> List<T> plus(List<T> list, T next) {
+        return switch (list.size()) {
+            case 0 -> List.of(next);
+            case 1 -> List.of(list.get(0), next);
+            case 2 -> List.of(list.get(0), list.get(1), next);
+            default -> {
+                List<T> longer = list instanceof ArrayList ? list : new ArrayList<>(list);
+                longer.add(next);
+                yield longer;
+            }
+        };
+    }
+}

@@ -1,0 +1,111 @@
+package io.kestrel.log;
+
+import io.kestrel.model.PackedEvents;
+import io.kestrel.model.StoredEvent;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Event records, copied end to end into one array. A view of their batches would keep all of those in memory. */
+public final class EventPack extends PackedEvents {
+    private final byte[] bytes;
+    private final int[] offsets;
+    private final long[] positions;
+    private final int first;
+    private final int size;
+
+    private EventPack(byte[] bytes, int[] offsets, long[] positions, int first, int size) {
+        this.bytes = bytes;
+        this.offsets = offsets;
+        this.positions = positions;
+        this.first = first;
+        this.size = size;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public StoredEvent get(int index) {
+        int at = first + Objects.checkIndex(index, size);
+        return EventRecord.decode(bytes, offsets[at], positions[at]);
+    }
+
+    @Override
+    public int sizeBytes() {
+        return offsets[first + size] - offsets[first];
+    }
+
+    @Override
+    public int sizeBytes(int index) {
+        int at = first + Objects.checkIndex(index, size);
+        return offsets[at + 1] - offsets[at];
+    }
+
+    @Override
+    public void forEachField(Fields fields) {
+        var reader = new FieldReader(bytes);
+        for (int at = first; at < first + size; at++)
+            EventRecord.visit(bytes, offsets[at], positions[at], reader, fields);
+    }
+
+    @Override
+    public EventPack subList(int from, int to) {
+        Objects.checkFromToIndex(from, to, size);
+        return new EventPack(bytes, offsets, positions, first + from, to - from);
+    }
+
+    public static final class Builder {
+        private byte[] bytes = {};
+        private int[] offsets = new int[2];
+        private long[] positions = new long[1];
+        private int size;
+        private long mostBytes;
+
+        /** Says what is to come, so that a long page is not copied again and again as it grows. */
+        public void expect(int moreEvents, long mostMoreBytes) {
+            if (size + moreEvents > positions.length) {
+                positions = Arrays.copyOf(positions, size + moreEvents);
+                offsets = Arrays.copyOf(offsets, positions.length + 1);
+            }
+            mostBytes = sizeBytes() + mostMoreBytes;
+        }
+
+        public void add(Batch batch, long position) {
+            add(batch.bytes(), batch.offsetOf(position), position);
+        }
+
+        public void add(SegmentLog log, long position) {
+            add(log.eventRecord(position), 0, position);
+        }
+
+        private void add(byte[] source, int at, long position) {
+            int length = EventRecord.length(source, at);
+            if (size == positions.length) expect(size + 1, mostBytes - sizeBytes());
+            if (sizeBytes() + length > bytes.length) grow(sizeBytes() + length);
+            System.arraycopy(source, at, bytes, offsets[size], length);
+            positions[size] = position;
+            offsets[size + 1] = offsets[size] + length;
+            size++;
+        }
+
+        private void grow(int needed) {
+            long rest = (long) needed / (size + 1) * (positions.length - size - 1);
+            long likely = Math.min(mostBytes, needed + rest + rest / 4);
+            bytes = Arrays.copyOf(bytes, (int) Math.max(needed, Math.max(likely, sizeBytes() * 5L / 4)));
+        }
+
+        public int size() {
+            return size;
+        }
+
+        public int sizeBytes() {
+            return offsets[size];
+        }
+
+        public EventPack build() {
+            return new EventPack(bytes, offsets, positions, 0, size);
+        }
+    }
+}

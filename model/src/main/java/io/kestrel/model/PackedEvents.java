@@ -1,0 +1,43 @@
+package io.kestrel.model;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.RandomAccess;
+import java.util.UUID;
+
+/**
+ * An immutable list of events that are still the bytes which the log keeps. Each is decoded whenever it is asked for, so
+ * an encoder that copies its {@link Fields} instead makes no objects at all.
+ */
+public abstract class PackedEvents extends AbstractList<StoredEvent> implements RandomAccess {
+    /** One event's parts, in this order. Text is UTF-8. */
+    public interface Fields {
+        void begin(long position, long timestampMillis);
+
+        void type(byte[] bytes, int offset, int length);
+
+        void tag(byte[] bytes, int offset, int length);
+
+        void id(UUID id);
+
+        void metadata(String name, String value);
+
+        /** Always the last. */
+        void data(byte[] bytes, int offset, int length);
+    }
+
+    /** What the events take as they are stored. */
+    public abstract int sizeBytes();
+
+    public abstract int sizeBytes(int index);
+
+    public abstract void forEachField(Fields fields);
+
+    @Override
+    public abstract PackedEvents subList(int from, int to);
+
+    /** Like {@link List#copyOf}, but leaves packed events packed. */
+    static List<StoredEvent> orCopyOf(List<StoredEvent> events) {
+        return events instanceof PackedEvents ? events : List.copyOf(events);
+    }
+}

@@ -1,0 +1,71 @@
+package io.kestrel.protocol.direct;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Matches;
+import io.kestrel.model.ReadResult;
+import io.kestrel.protocol.Wire;
+
+/** Gathers answers into one {@code Replies} message. The two usual ones are written here, the rest by generated code. */
+public final class RepliesMessage {
+    private static final int TYPICAL_BYTES = 512;
+
+    private final ProtoWriter out = new ProtoWriter(TYPICAL_BYTES);
+
+    public void add(long id, AppendResult.Committed committed) {
+        int reply = begin(id);
+        int result = out.begin(Wire.Reply.APPEND_FIELD_NUMBER);
+        int mark = out.begin(Wire.AppendResult.COMMITTED_FIELD_NUMBER);
+        out.number(Wire.Committed.FIRST_FIELD_NUMBER, committed.first().value());
+        out.number(Wire.Committed.LAST_FIELD_NUMBER, committed.last().value());
+        out.flag(Wire.Committed.DUPLICATE_FIELD_NUMBER, committed.duplicate());
+        out.end(mark);
+        out.end(result);
+        out.end(reply);
+    }
+
+    public void add(long id, ReadResult read) {
+        int reply = begin(id);
+        int result = out.begin(Wire.Reply.READ_FIELD_NUMBER);
+        out.number(Wire.ReadResult.HEAD_FIELD_NUMBER, read.head().value());
+        for (Matches matches : read.matches()) write(out, Wire.ReadResult.MATCHES_FIELD_NUMBER, matches);
+        out.end(result);
+        out.end(reply);
+    }
+
+    public void add(Wire.Reply reply) {
+        byte[] bytes = reply.toByteArray();
+        out.presentBytes(Wire.Replies.REPLIES_FIELD_NUMBER, bytes, 0, bytes.length);
+    }
+
+    /** The fields that are about the node and not about a request. */
+    public void add(Wire.Replies news) {
+        out.raw(news.toByteArray());
+    }
+
+    public int sizeBytes() {
+        return out.size();
+    }
+
+    /** Takes back what was added since the message had this size. */
+    public void cutTo(int sizeBytes) {
+        out.cutTo(sizeBytes);
+    }
+
+    public Encoded finish() {
+        return out.finish();
+    }
+
+    static void write(ProtoWriter out, int field, Matches matches) {
+        int mark = out.begin(field);
+        EventCodec.write(out, Wire.Matches.EVENTS_FIELD_NUMBER, matches.events());
+        out.number(Wire.Matches.COUNT_FIELD_NUMBER, matches.count());
+        out.flag(Wire.Matches.TRUNCATED_FIELD_NUMBER, matches.truncated());
+        out.end(mark);
+    }
+
+    private int begin(long id) {
+        int mark = out.begin(Wire.Replies.REPLIES_FIELD_NUMBER);
+        out.number(Wire.Reply.ID_FIELD_NUMBER, id);
+        return mark;
+    }
+}
