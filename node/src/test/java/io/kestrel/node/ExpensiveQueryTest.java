@@ -140,7 +140,7 @@ class ExpensiveQueryTest {
         Subscription.PageGate gone = new Subscription.PageGate() {
             @Override
             public Matches read(Supplier<Matches> page) {
-                return page.get();
+                throw new OutOfTimeException();
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
@@ -15,7 +16,10 @@ public final class Findings {
     private final @Nullable Committed[] earlier;
     private final Tally[] shared;
     private final Tally[][] own;
+    private final long furthestAfter;
     private long asOf;
+    private boolean hasBrokenClause;
+    private Footprint @Nullable [] footprints;
 
     /** One clause's matches so far. Counts only grow, so a clause that is broken stays broken. */
     static final class Tally {
@@ -46,6 +50,9 @@ public final class Findings {
         this.own = new Tally[earlier.length][];
         for (int member = 0; member < own.length; member++)
             own[member] = tallies(group.members().get(member).condition());
+        long furthest = furthestAfter(shared);
+        for (Tally[] tallies : own) furthest = Math.max(furthest, furthestAfter(tallies));
+        this.furthestAfter = furthest;
     }
 
     /**
@@ -61,13 +68,23 @@ public final class Findings {
         }
         // After a duplicate nothing more commits, so the conditions no longer matter.
         if (earlier[0] == null) {
-            for (Tally tally : shared) tally.advance(history);
-            for (Tally[] tallies : own) {
-                for (Tally tally : tallies) tally.advance(history);
-            }
+            advance(shared, history);
+            for (Tally[] tallies : own) advance(tallies, history);
         }
         asOf = history.head();
         return this;
+    }
+
+    private void advance(Tally[] tallies, History history) {
+        for (Tally tally : tallies) {
+            tally.advance(history);
+            if (tally.brokenAt != 0) hasBrokenClause = true;
+        }
+    }
+
+    /** Does ahead of time what the serial step would otherwise have to. */
+    public void prepare() {
+        footprints();
     }
 
     public Group group() {
@@ -85,14 +102,29 @@ public final class Findings {
 
     /** Whether committed events alone break the first member's condition, so that nothing here can ever commit. */
     public boolean isDoomed() {
-        return !isRepeat() && (anyBroken(shared) || anyBroken(own[0]));
+        return hasBrokenClause && !isRepeat() && (anyBroken(shared) || anyBroken(own[0]));
     }
 
     /** The furthest {@code after} of any clause. Beyond {@link #asOf()} it would switch that clause's check off. */
     public long furthestAfter() {
-        long furthest = furthestAfter(shared);
-        for (Tally[] tallies : own) furthest = Math.max(furthest, furthestAfter(tallies));
-        return furthest;
+        return furthestAfter;
+    }
+
+    boolean hasBrokenClause() {
+        return hasBrokenClause;
+    }
+
+    Footprint[] footprints() {
+        if (footprints != null) return footprints;
+        Footprint[] made = new Footprint[earlier.length];
+        for (int member = 0; member < made.length; member++) {
+            Append append = group.members().get(member);
+            // The shared clauses are checked only before the first member.
+            made[member] = new Footprint(
+                    append, member == 0 ? group.clauses(0) : append.condition().clauses());
+        }
+        footprints = made;
+        return made;
     }
 
     @Nullable

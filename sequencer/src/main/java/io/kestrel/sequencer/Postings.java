@@ -3,8 +3,8 @@ package io.kestrel.sequencer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Ascending offsets of events in a {@link Slice}. */
@@ -12,7 +12,7 @@ final class Postings {
     /** Fewer are quick to turn into bits again, and keeping those would take more memory than the window allows for. */
     private static final int LEAST_TO_KEEP_BITS = 32;
 
-    private final List<String> typeAtOffset;
+    private final IntFunction<String> typeAtOffset;
     private int[] offsets = new int[2];
     private int size;
 
@@ -21,7 +21,7 @@ final class Postings {
 
     private @Nullable BitSet keptBits;
 
-    Postings(List<String> typeAtOffset) {
+    Postings(IntFunction<String> typeAtOffset) {
         this.typeAtOffset = typeAtOffset;
     }
 
@@ -64,7 +64,7 @@ final class Postings {
     }
 
     private void addByType(Map<String, Postings> split, int offset) {
-        split.computeIfAbsent(typeAtOffset.get(offset), _ -> new Postings(typeAtOffset))
+        split.computeIfAbsent(typeAtOffset.apply(offset), _ -> new Postings(typeAtOffset))
                 .add(offset);
     }
 }

@@ -2,7 +2,6 @@ package io.kestrel.sequencer;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;
@@ -26,7 +25,11 @@ public final class Sequencer {
 
     /** Continues a log whose committed events end at {@code head}, with nothing in flight. */
     public Sequencer(long head, WindowSize size) {
-        this.window = new Window(head, size);
+        this(head, size, ~0);
+    }
+
+    Sequencer(long head, WindowSize size, int hashMask) {
+        this.window = new Window(head, size, hashMask);
     }
 
     /** The answers to a group that is doomed or a repeat. Any replica can give them, from its committed prefix alone. */
@@ -71,8 +74,8 @@ public final class Sequencer {
                 findings.furthestAfter() <= findings.asOf() || findings.isRepeat(),
                 "a clause starts beyond the findings");
 
-        List<Append> members = findings.group().members();
-        AppendResult[] answers = new AppendResult[members.size()];
+        Footprint[] members = findings.footprints();
+        AppendResult[] answers = new AppendResult[members.length];
         int accepted = 0;
         long restsOn = 0;
         for (int member = 0; member < answers.length; member++) {
@@ -89,7 +92,7 @@ public final class Sequencer {
             } else {
                 // Record the tags now, before the batch commits. The next buyer of this seat may be in the same
                 // batch, where the index cannot see this sale.
-                answers[member] = window.add(members.get(member));
+                answers[member] = window.add(members[member]);
                 restsOn = window.tip();
                 accepted++;
             }
@@ -99,12 +102,12 @@ public final class Sequencer {
 
     private @Nullable Committed earlier(Findings findings, int member) {
         Committed indexed = findings.earlier(member);
-        return indexed != null
-                ? indexed
-                : window.lookUp(findings.group().members().get(member).key(), findings.asOf());
+        return indexed != null ? indexed : window.lookUp(findings.footprints()[member], findings.asOf());
     }
 
     private @Nullable BrokenClause brokenClause(Findings findings, int member) {
+        if (!findings.hasBrokenClause() && !window.mayRival(findings.footprints()[member], findings.asOf()))
+            return null;
         BrokenClause shared = member == 0 ? firstBroken(findings.shared(), 0, findings.asOf()) : null;
         return shared != null ? shared : firstBroken(findings.own(member), findings.shared().length, findings.asOf());
     }

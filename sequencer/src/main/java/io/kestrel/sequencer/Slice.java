@@ -1,11 +1,9 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.Committed;
-import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,62 +12,88 @@ import org.jspecify.annotations.Nullable;
 
 /** A run of consecutive events in the window, known by their offsets in it. It keeps none of their data. */
 final class Slice {
-    private static final int CHARS_A_NAME = 64;
-
     record Found(int count, long newest) {
         static final Found NOTHING = new Found(0, 0);
     }
 
+    /** A tag that a clause has asked about: its events among the entries through {@code throughEntry}. */
+    private static final class Asked {
+        final Postings postings;
+        int throughEntry = NameChains.NONE;
+
+        Asked(Postings postings) {
+            this.postings = postings;
+        }
+    }
+
     private final long first;
-    private final List<String> types = new ArrayList<>();
-    private final Postings everything = new Postings(types);
-    private final Map<String, Postings> byTag;
-    private final Map<String, Committed> byKey;
+
+    /** A tag's value is its event's offset. A key's is the complement of its append's last offset. */
+    private final NameChains chains;
+
+    private final Postings everything = new Postings(this::typeAt);
+    private final Map<String, Asked> asked = new HashMap<>();
+    private int[] typeEntries = new int[16];
+    private final BitSet appendStarts = new BitSet();
+    private int events;
     private long names;
 
-    Slice(long after, int expectedNames) {
+    Slice(long after, int expectedNames, int hashMask) {
         this.first = after + 1;
-        this.byTag = HashMap.newHashMap(expectedNames * 3 / 4);
-        this.byKey = HashMap.newHashMap(expectedNames / 4);
+        this.chains = new NameChains(expectedNames, hashMask);
     }
 
     long last() {
-        return first + types.size() - 1;
+        return first + events - 1;
     }
 
     long names() {
         return names;
     }
 
-    Committed add(Append append) {
+    Committed add(Footprint append) {
         long from = last() + 1;
-        for (Event event : append.events()) {
-            int offset = types.size();
-            types.add(counted(event.type()));
-            everything.add(offset);
-            for (String tag : event.tags()) {
-                Postings postings = byTag.get(counted(tag));
-                if (postings == null) {
-                    postings = new Postings(types);
-                    byTag.put(tag, postings);
-                }
-                postings.add(offset);
-            }
+        appendStarts.set(events);
+        int entry = chains.addAll(append.names);
+        for (int i = 0; i < append.names.length - 1; i++, entry++) {
+            if (append.hashes[i] == Footprint.TYPE) beginEvent(entry);
+            else chains.link(entry, append.hashes[i], events - 1);
         }
-        Committed positions = new Committed(Position.of(from), Position.of(last()), false);
-        byKey.put(counted(append.key()), positions);
-        return positions;
+        chains.link(entry, append.keyHash, ~(events - 1));
+        names += append.weight;
+        return new Committed(Position.of(from), Position.of(last()), false);
     }
 
+    private void beginEvent(int typeEntry) {
+        if (events == typeEntries.length) typeEntries = Arrays.copyOf(typeEntries, 2 * events);
+        typeEntries[events] = typeEntry;
+        everything.add(events++);
+    }
+
+    /** The positions of the append's key, marked as a duplicate. */
     @Nullable
-    Committed lookUp(String key) {
-        return byKey.get(key);
+    Committed lookUp(Footprint append) {
+        for (int entry = chains.newest(append.keyHash); entry != NameChains.NONE; entry = chains.previous(entry)) {
+            if (chains.value(entry) >= 0 || !chains.name(entry).equals(append.key())) continue;
+            int lastOffset = ~chains.value(entry);
+            return new Committed(
+                    Position.of(first + appendStarts.previousSetBit(lastOffset)),
+                    Position.of(first + lastOffset),
+                    true);
+        }
+        return null;
+    }
+
+    /** False only if no event after position {@code after} has a tag with this hash. */
+    boolean mayHaveTag(int hash, long after) {
+        int entry = chains.newest(hash);
+        return entry != NameChains.NONE && (chains.value(entry) < 0 || first + chains.value(entry) > after);
     }
 
     /** The matches after position {@code after}, which must lie before this slice's end. */
     Found find(Query query, long after) {
         int from = (int) Math.max(0, after + 1 - first);
-        if (query.matchesEverything()) return new Found(types.size() - from, last());
+        if (query.matchesEverything()) return new Found(events - from, last());
 
         List<Query.Item> items = query.items();
         if (items.size() == 1 && items.getFirst().tags().size() <= 1)
@@ -107,13 +131,13 @@ final class Slice {
      * costs a machine word for 64 of them.
      */
     private BitSet matching(Query.Item item, Postings rarest) {
-        BitSet matches = new BitSet(types.size());
+        BitSet matches = new BitSet(events);
         if (item.types().isEmpty()) matches.or(rarest.bits());
         for (String type : item.types()) {
             if (rarest.ofType(type) instanceof Postings typed) matches.or(typed.bits());
         }
         for (String tag : item.tags()) {
-            if (byTag.get(tag) instanceof Postings other && other != rarest) matches.and(other.bits());
+            if (tagged(tag) instanceof Postings other && other != rarest) matches.and(other.bits());
         }
         return matches;
     }
@@ -122,15 +146,33 @@ final class Slice {
     private @Nullable Postings candidates(Query.Item item) {
         Postings rarest = everything;
         for (String tag : item.tags()) {
-            Postings postings = byTag.get(tag);
+            Postings postings = tagged(tag);
             if (postings == null) return null;
             if (postings.size() <= rarest.size()) rarest = postings;
         }
         return rarest;
     }
 
-    private String counted(String name) {
-        names += 1 + name.length() / CHARS_A_NAME;
-        return name;
+    /** Null if no event has the tag. Only the entries that came since it was last asked for are looked at. */
+    private @Nullable Postings tagged(String tag) {
+        int newest = chains.newest(Footprint.hash(tag));
+        if (newest == NameChains.NONE) return null;
+        Asked known = asked.computeIfAbsent(tag, _ -> new Asked(new Postings(this::typeAt)));
+        int[] offsets = {};
+        int found = 0;
+        for (int entry = newest; entry > known.throughEntry; entry = chains.previous(entry)) {
+            if (chains.value(entry) < 0 || !chains.name(entry).equals(tag)) continue;
+            if (found == offsets.length) offsets = Arrays.copyOf(offsets, 2 * found + 2);
+            offsets[found++] = chains.value(entry);
+        }
+        while (found > 0) known.postings.add(offsets[--found]);
+        known.throughEntry = newest;
+        if (known.postings.size() > 0) return known.postings;
+        asked.remove(tag);
+        return null;
+    }
+
+    private String typeAt(int offset) {
+        return chains.name(typeEntries[offset]);
     }
 }

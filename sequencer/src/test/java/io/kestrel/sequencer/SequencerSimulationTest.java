@@ -55,6 +55,7 @@ class SequencerSimulationTest {
         private final Random random;
         private final Set<String> seen;
         private final WindowSize window;
+        private final int hashMask;
         private final PlainLog log = new PlainLog();
         private final List<Findings> resolved = new ArrayList<>();
         private final List<Long> groupEnds = new ArrayList<>(List.of(0L));
@@ -66,7 +67,9 @@ class SequencerSimulationTest {
             this.random = new Random(seed);
             this.seen = seen;
             this.window = new WindowSize(1 + random.nextInt(40), random.nextInt(20), 1 + random.nextInt(120));
-            this.sequencer = new Sequencer(0, window);
+            // In two runs of three most hashes collide, and no verdict may show it.
+            this.hashMask = new int[] {~0, 3, 0}[(int) (seed % 3)];
+            this.sequencer = new Sequencer(0, window, hashMask);
         }
 
         void run() {
@@ -108,7 +111,7 @@ class SequencerSimulationTest {
         private void loseWhatIsInFlight() {
             log.truncateAfter(committed);
             groupEnds.removeIf(end -> end > committed);
-            sequencer = new Sequencer(committed, window);
+            sequencer = new Sequencer(committed, window, hashMask);
         }
 
         private void judge(Findings findings, Verdict verdict) {

@@ -241,15 +241,11 @@ final class PlainRequest {
 
     /** Most lists are short, and the model keeps an immutable one without copying it. */
     private static <T> List<T> plus(List<T> list, T next) {
-        return switch (list.size()) {
-            case 0 -> List.of(next);
-            case 1 -> List.of(list.get(0), next);
-            case 2 -> List.of(list.get(0), list.get(1), next);
-            default -> {
-                List<T> longer = list instanceof ArrayList ? list : new ArrayList<>(list);
-                longer.add(next);
-                yield longer;
-            }
-        };
+        if (list.isEmpty()) return List.of(next);
+        if (list.size() == 1) return List.of(list.get(0), next);
+        if (list.size() == 2) return List.of(list.get(0), list.get(1), next);
+        List<T> longer = list instanceof ArrayList ? list : new ArrayList<>(list);
+        longer.add(next);
+        return longer;
     }
 }

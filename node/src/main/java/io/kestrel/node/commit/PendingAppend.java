@@ -122,8 +122,15 @@ final class PendingAppend implements Deadlines.Watched {
         int bytes = weigh(group.shared());
         for (Append member : group.members()) {
             bytes += OVERHEAD_BYTES + weigh(member.condition());
-            for (Event event : member.events()) bytes += Limits.sizeOf(event);
+            for (Event event : member.events()) bytes += weigh(event);
         }
+        return bytes;
+    }
+
+    private static int weigh(Event event) {
+        if (!event.metadata().isEmpty()) return Limits.sizeOf(event);
+        int bytes = event.data().size() + event.type().length();
+        for (String tag : event.tags()) bytes += tag.length();
         return bytes;
     }
 

@@ -89,6 +89,7 @@ final class Resolver {
         long furthestAfter = findings.furthestAfter();
         if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
             if (!findings.isRepeat() && !findings.isDoomed()) pending.encode();
+            findings.prepare();
             commitLoop.offer(pending);
         } else if (furthestAfter <= applied.head().position()) {
             resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
