@@ -209,10 +209,8 @@ final class PlainRequest {
         List<Query.Item> items = List.of();
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
-            switch (field) {
-                case Wire.Query.ITEMS_FIELD_NUMBER -> items = plus(items, item());
-                default -> throw new Unusual();
-            }
+            if (field != Wire.Query.ITEMS_FIELD_NUMBER) throw new Unusual();
+            items = plus(items, item());
         }
         in.leave(outer);
         return new Query(items);
