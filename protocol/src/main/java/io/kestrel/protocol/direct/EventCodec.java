@@ -1,10 +1,10 @@
 package io.kestrel.protocol.direct;
-import io.kestrel.model.PackedEvents;
-import java.util.List;
 
 import io.kestrel.model.Event;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.Wire;
+import java.util.List;
 
 /** Writes {@code Event} and {@code StoredEvent}. */
 final class EventCodec {

@@ -2,7 +2,6 @@ package io.kestrel.protocol.direct;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
