@@ -10,7 +10,8 @@ import java.time.Duration;
  * How much memory and how many threads a node uses. None of it grows with the log, and none of it changes an answer.
  *
  * @param recentBytes the newest batches are kept in memory up to this size
- * @param workerThreads for reads, and as many again for appends that have to look at the disk
+ * @param workerThreads for reads, and as many again for appends that have to look at the disk. Those that
+ *     wait for it are not counted.
  * @param mostQueuedCalls for each of those two pools
  * @param subscriptionPace the least time between deliveries to a subscriber that keeps up
  */

@@ -41,7 +41,8 @@ final class SizeOptions {
     @Option(
             names = "--worker-threads",
             paramLabel = "N",
-            description = "Threads for reads, and as many for appends that need the disk.")
+            description =
+                    "Threads for reads, and as many for appends that need the disk. More step in while these wait for it.")
     @Nullable
     Integer workerThreads;
 

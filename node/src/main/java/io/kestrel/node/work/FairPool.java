@@ -5,7 +5,9 @@ import io.kestrel.index.TimeLimit;
 import io.kestrel.node.Caller;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,11 +18,12 @@ import java.util.function.Supplier;
 /**
  * Threads for work that may wait on the disk. Clients take turns, and none gets more than half the threads, so one
  * with many or expensive requests delays mostly itself. All long walks of the index count as one client's, so that
- * opening more connections does not get them more threads.
+ * opening more connections does not get them more threads. Threads that do wait for the disk get {@link StandIns}.
  */
 public final class FairPool implements AutoCloseable {
     private static final long LONG_WALKERS = Long.MIN_VALUE;
     private static final long LONG_WALK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int MOST_STAND_INS_PER_THREAD = 15;
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition workArrived = lock.newCondition();
@@ -29,6 +32,13 @@ public final class FairPool implements AutoCloseable {
     private final Failures failures;
     private final int mostQueued;
     private final int threadsForOneClient;
+    private final int usualThreads;
+    private final Thread.Builder newThreads;
+    private final Supplier<DiskWait> diskWaitOfThisThread;
+    private final StandIns standIns;
+    private int wantedThreads;
+    private int threads;
+    private int idleThreads;
     private int queued;
     private boolean closed;
 
@@ -46,11 +56,19 @@ public final class FairPool implements AutoCloseable {
     }
 
     public FairPool(String name, int threads, int mostQueued, Failures failures) {
+        this(name, threads, mostQueued, failures, DiskWait::ofThisThread);
+    }
+
+    FairPool(String name, int threads, int mostQueued, Failures failures, Supplier<DiskWait> diskWaitOfThisThread) {
         this.failures = failures;
         this.mostQueued = mostQueued;
+        this.usualThreads = threads;
         this.threadsForOneClient = Math.max(1, threads / 2);
-        for (int i = 0; i < threads; i++)
-            Thread.ofPlatform().name("kestrel-" + name + "-" + i).daemon().start(this::work);
+        this.newThreads = Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon();
+        this.diskWaitOfThisThread = diskWaitOfThisThread;
+        this.standIns = new StandIns(name, this::hasBacklog, this::keepStandIns);
+        keepStandIns(0);
+        standIns.start();
     }
 
     /** Fails as unavailable, with the work not begun, if the queue is full or the deadline passes first. Work
@@ -76,20 +94,60 @@ public final class FairPool implements AutoCloseable {
             client.tasks.addLast(task);
             queued++;
             if (offerTurn(client)) workArrived.signal();
+            if (runnable.size() > idleThreads) standIns.onBacklog();
             return true;
         } finally {
             lock.unlock();
         }
     }
 
+    private boolean hasBacklog() {
+        lock.lock();
+        try {
+            return runnable.size() > idleThreads;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Threads that are no longer wanted end after their next task. */
+    private void keepStandIns(int count) {
+        List<Thread> added = new ArrayList<>();
+        lock.lock();
+        try {
+            wantedThreads = usualThreads + Math.min(count, MOST_STAND_INS_PER_THREAD * usualThreads);
+            for (; threads < wantedThreads; threads++) added.add(newThreads.unstarted(this::work));
+        } finally {
+            lock.unlock();
+        }
+        added.forEach(Thread::start);
+    }
+
     private void work() {
+        DiskWait diskWait = diskWaitOfThisThread.get();
+        standIns.watch(diskWait);
+        try {
+            takeTurns();
+        } finally {
+            standIns.forget(diskWait);
+        }
+    }
+
+    private void takeTurns() {
         Client client = null;
         while (true) {
             Task<?> task;
             lock.lock();
             try {
                 if (client != null) finished(client);
+                if (threads > wantedThreads && !closed) {
+                    threads--;
+                    workArrived.signal();
+                    return;
+                }
+                idleThreads++;
                 while (runnable.isEmpty() && !closed) workArrived.awaitUninterruptibly();
+                idleThreads--;
                 client = runnable.pollFirst();
                 if (client == null) return;
                 client.inTurn = false;
@@ -136,6 +194,7 @@ public final class FairPool implements AutoCloseable {
     /** Takes no more work. What is queued still runs, so that every caller gets an answer. */
     @Override
     public void close() {
+        standIns.close();
         lock.lock();
         try {
             closed = true;

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Caller;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class FairPoolTest {
     private final CompletableFuture<Boolean> diskAnswers = new CompletableFuture<>();
@@ -40,6 +46,28 @@ class FairPoolTest {
         assertThatThrownBy(pool.submit(Caller.within(1, Duration.ZERO), () -> begun.getAndSet(true))::join)
                 .hasCauseInstanceOf(UnavailableException.class);
         assertThat(begun).isFalse();
+    }
+
+    @Test
+    void coldLookUpsOfManyClientsDoNotHoldUpAWarmOne() {
+        Set<Thread> onDisk = ConcurrentHashMap.newKeySet();
+        Supplier<DiskWait> diskWait = () -> {
+            Thread self = Thread.currentThread();
+            return () -> onDisk.contains(self);
+        };
+        try (var growing = new FairPool("test", 4, 100, new Failures(_ -> {}), diskWait)) {
+            for (int id = 0; id < 40; id++) {
+                var _ = growing.submit(client(id), () -> onDisk.add(Thread.currentThread()) && diskAnswers.join());
+            }
+
+            assertThat(growing.submit(client(99), () -> "answered")).succeedsWithin(Duration.ofSeconds(60));
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theKernelsWordOnAThreadIsUnderstood() {
+        assertThat(DiskWait.stateIn(Path.of("/proc/thread-self/stat"))).isEqualTo('R');
     }
 
     private static Caller client(long id) {
