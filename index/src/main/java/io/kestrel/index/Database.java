@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * The open RocksDB. Every use goes through {@link #call}, because a native call on a closed database would crash the
  * process. Once damage is seen it is remembered, and nothing more is read.
  */
-final class Database implements AutoCloseable {
+final class Database implements IndexStore {
     interface Call<T> {
         T on(RocksDB rocks) throws RocksDBException;
     }
@@ -74,8 +76,67 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Makes all of the files part of the database, or none. After a failure only {@link #reopen} tells which. */
-    void ingest(List<String> files) {
+    @Override
+    public Path folder() {
+        return folder;
+    }
+
+    @Override
+    public <T> T get(byte[] key, Decoder<T> decoder) {
+        return call(open -> decoder.decode(open.get(settings.reads, key)));
+    }
+
+    @Override
+    public <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan) {
+        return call(open -> {
+            try (RocksIterator iterator = open.newIterator(cache == Cache.FILL ? settings.reads : settings.scans)) {
+                iterator.seek(firstKey);
+                return scan.over(new Iterated(iterator));
+            }
+        });
+    }
+
+    private record Iterated(RocksIterator iterator) implements Entries {
+        @Override
+        public byte @Nullable [] key() throws RocksDBException {
+            if (iterator.isValid()) return iterator.key();
+            iterator.status();
+            return null;
+        }
+
+        @Override
+        public byte[] value() {
+            return iterator.value();
+        }
+
+        @Override
+        public void next() {
+            iterator.next();
+        }
+    }
+
+    @Override
+    public void discardNewFiles() {
+        IndexFolder.emptyStaging(folder);
+    }
+
+    @Override
+    public SortedFile newFile(String name) {
+        return new TableFile(IndexFolder.staging(folder).resolve(name), settings);
+    }
+
+    @Override
+    public void hurryCompaction(boolean hurry) {
+        settings.hurryCompaction(hurry);
+    }
+
+    @Override
+    public void verify(LongConsumer throttle) {
+        new Scrubber(this).verifyFiles(throttle);
+    }
+
+    @Override
+    public void ingest(List<String> files) {
         call(open -> {
             try {
                 open.ingestExternalFile(files, settings.ingestion);
@@ -87,8 +148,8 @@ final class Database implements AutoCloseable {
         });
     }
 
-    /** Zero if the database cannot say. Whoever uses it next will hear why. */
-    int uncompactedFiles() {
+    @Override
+    public int uncompactedFiles() {
         try {
             return Integer.parseInt(call(open -> open.getProperty("rocksdb.num-files-at-level0")));
         } catch (UncheckedIOException | DamagedIndexException e) {
@@ -96,17 +157,14 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /**
-     * Clears the error state that a failed write leaves RocksDB in. No reader gets in until the check has passed, so none
-     * can see a database that came back with less than it had.
-     */
-    <T> T reopen(Call<T> check) {
+    @Override
+    public <T> T reopen(byte[] key, Decoder<T> check) {
         long stamp = gate.writeLock();
         try {
             if (closed) throw new IndexClosedException();
             disconnect();
             rocks = connect();
-            return check.on(rocks);
+            return check.decode(rocks.get(key));
         } catch (RocksDBException e) {
             throw translate(e);
         } catch (DamagedIndexException e) {
@@ -143,19 +201,15 @@ final class Database implements AutoCloseable {
         return String.valueOf(e.getMessage()).contains(text);
     }
 
-    DamagedIndexException remember(DamagedIndexException found) {
+    @Override
+    public DamagedIndexException remember(DamagedIndexException found) {
         if (damage == null) damage = found;
         return found;
     }
 
-    @Nullable
-    DamagedIndexException damage() {
+    @Override
+    public @Nullable DamagedIndexException damage() {
         return damage;
-    }
-
-    void requireSound() {
-        DamagedIndexException found = damage;
-        if (found != null) throw new DamagedIndexException(String.valueOf(found.getMessage()), found);
     }
 
     private void disconnect() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * earlier {@link #head()}, and the caller adds the rest again from the log.
  */
 public final class EventIndex implements AutoCloseable {
-    private final Database database;
+    private final IndexStore database;
     private final IndexFiles files;
     private final TypeCodes typeCodes;
     private final Memory memory;
@@ -28,7 +28,7 @@ public final class EventIndex implements AutoCloseable {
     private final long originPosition;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private EventIndex(Database database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
+    private EventIndex(IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         this.database = database;
         this.files = new IndexFiles(database, options, origin.position());
         this.originPosition = origin.position();
@@ -68,7 +68,11 @@ public final class EventIndex implements AutoCloseable {
     static EventIndex openWithoutFlushing(
             Path folder, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         IndexFolder.prepare(folder);
-        var database = new Database(folder, options);
+        return openWithoutFlushing(new Database(folder, options), options, logDurableThrough, origin);
+    }
+
+    static EventIndex openWithoutFlushing(
+            IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         try {
             return new EventIndex(database, options, logDurableThrough, origin);
         } catch (RuntimeException e) {
@@ -142,7 +146,7 @@ public final class EventIndex implements AutoCloseable {
      * @throws DamagedIndexException if one is wrong
      */
     public void verify(LongConsumer throttle) {
-        new Scrubber(database).verifyFiles(throttle);
+        database.verify(throttle);
     }
 
     /**
@@ -184,7 +188,7 @@ public final class EventIndex implements AutoCloseable {
         return flusher;
     }
 
-    Database database() {
+    IndexStore database() {
         return database;
     }
 }

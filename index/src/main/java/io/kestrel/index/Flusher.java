@@ -38,7 +38,7 @@ final class Flusher {
 
     private static final int SWEEP_REST_FACTOR = 3;
 
-    private final Database database;
+    private final IndexStore database;
     private final IndexFiles files;
     private final Memory memory;
     private final PartWriter writer;
@@ -58,7 +58,7 @@ final class Flusher {
     private volatile boolean stopping;
 
     Flusher(
-            Database database,
+            IndexStore database,
             IndexFiles files,
             Memory memory,
             PartWriter writer,
@@ -83,7 +83,7 @@ final class Flusher {
     private void run() {
         var random = new SplittableRandom();
         while (!stopping && database.damage() == null) {
-            database.settings.hurryCompaction(database.uncompactedFiles() >= HURRY_FROM_FILES);
+            database.hurryCompaction(database.uncompactedFiles() >= HURRY_FROM_FILES);
             if (memory.nextToFlush(files.seenTerms.isLoading() ? LOADING_WAIT : IDLE_WAIT) == null) {
                 loadSeenTerms(TERMS_PER_LOAD);
                 sweepIfDue();
@@ -168,19 +168,19 @@ final class Flusher {
     private boolean save(Saving saving) {
         try {
             if (!saving.run()) return false;
-            if (failing) LOG.info("The index in {} is being saved again.", database.folder);
+            if (failing) LOG.info("The index in {} is being saved again.", database.folder());
             failing = false;
             return true;
         } catch (RocksDBException | UncheckedIOException e) {
             if (!failing)
-                LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder, e.getMessage());
+                LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder(), e.getMessage());
             failing = true;
         } catch (DamagedIndexException e) {
             LOG.warn("Stopped saving the index: {}", e.getMessage());
         } catch (RuntimeException | Error e) {
             // Without a flusher the writer would wait for ever. This way its owner hears of it and starts afresh.
-            LOG.error("Stopped saving the index in {}", database.folder, e);
-            database.remember(new DamagedIndexException("flushing the index in " + database.folder + " failed", e));
+            LOG.error("Stopped saving the index in {}", database.folder(), e);
+            database.remember(new DamagedIndexException("flushing the index in " + database.folder() + " failed", e));
         }
         return false;
     }
@@ -190,8 +190,7 @@ final class Flusher {
      * again. That is where they ended before, or else at the end of {@code next}.
      */
     private long reopen(@Nullable FrozenPart next) {
-        return database.reopen(rocks -> {
-            byte[] stored = rocks.get(Checkpoint.KEY);
+        return database.reopen(Checkpoint.KEY, stored -> {
             long reached = stored == null
                     ? originPosition
                     : Checkpoint.decode(stored).head().position();

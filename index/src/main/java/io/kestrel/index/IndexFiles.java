@@ -1,15 +1,14 @@
 package io.kestrel.index;
 
+import io.kestrel.index.IndexStore.Cache;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksIterator;
 
 /**
  * Reads what has been flushed. What the files say about a position never changes, and they only ever reach further. So
@@ -21,7 +20,7 @@ final class IndexFiles {
 
     private static final byte[] ABSENT = {};
 
-    private final Database database;
+    private final IndexStore database;
     private final LongAdder reads = new LongAdder();
 
     /** Lets the questions of one read, and a crowd on one tag, share a look-up. Entries are immutable, so races are harmless. */
@@ -29,7 +28,7 @@ final class IndexFiles {
 
     final SeenTerms seenTerms;
 
-    IndexFiles(Database database, IndexOptions options, long originPosition) {
+    IndexFiles(IndexStore database, IndexOptions options, long originPosition) {
         this.database = database;
         this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 15, 16, 8192))];
         Checkpoint checkpoint = checkpoint();
@@ -60,10 +59,7 @@ final class IndexFiles {
 
     PostingBlock readTail(byte[] term) {
         reads.increment();
-        return database.call(rocks -> {
-            byte[] value = rocks.get(database.settings.reads, term);
-            return value == null ? PostingBlock.EMPTY : PostingBlock.decode(value, false);
-        });
+        return database.get(term, value -> value == null ? PostingBlock.EMPTY : PostingBlock.decode(value, false));
     }
 
     /** The sealed block that covers a position, which lies before the term's tail. */
@@ -71,17 +67,13 @@ final class IndexFiles {
         reads.increment();
         byte[] target = blockKey(term.bytes, position);
         int prefix = target.length - Long.BYTES;
-        return database.call(rocks -> {
-            try (RocksIterator blocks = rocks.newIterator(database.settings.reads)) {
-                blocks.seek(target);
-                blocks.status();
-                byte[] key = blocks.isValid() ? blocks.key() : new byte[0];
-                if (key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix)) {
-                    PostingBlock block = PostingBlock.decode(blocks.value(), true);
-                    if (block.size() > 0 && block.after() < position && position <= block.through()) return block;
-                }
-                throw new DamagedIndexException("the block of postings at position " + position + " is missing");
+        return database.scan(target, Cache.FILL, blocks -> {
+            byte[] key = blocks.key();
+            if (key != null && key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix)) {
+                PostingBlock block = PostingBlock.decode(blocks.value(), true);
+                if (block.size() > 0 && block.after() < position && position <= block.through()) return block;
             }
+            throw new DamagedIndexException("the block of postings at position " + position + " is missing");
         });
     }
 
@@ -111,34 +103,22 @@ final class IndexFiles {
 
     /** The names of the next few tags and types. */
     List<byte[]> termsFrom(byte[] first, int limit) {
-        return database.call(rocks -> {
-            try (RocksIterator terms = rocks.newIterator(database.settings.scans)) {
-                List<byte[]> names = new ArrayList<>();
-                for (terms.seek(first); names.size() < limit && terms.isValid(); terms.next()) {
-                    byte[] name = terms.key();
-                    if (name[0] > Name.TYPE) break;
-                    names.add(name);
-                }
-                terms.status();
-                return names;
-            }
+        return database.scan(first, Cache.SPARE, terms -> {
+            List<byte[]> names = new ArrayList<>();
+            for (; names.size() < limit && terms.key() instanceof byte[] name && name[0] <= Name.TYPE; terms.next())
+                names.add(name);
+            return names;
         });
     }
 
     /** Shows stored tails in order until the visitor says no. Returns the next term, or no bytes if there is none. */
     byte[] scanTails(byte[] first, BiPredicate<byte[], byte[]> visitor) {
-        return database.call(rocks -> {
-            try (RocksIterator terms = rocks.newIterator(database.settings.scans)) {
-                boolean wanted = true;
-                for (terms.seek(first); terms.isValid(); terms.next()) {
-                    byte[] name = terms.key();
-                    if (name[0] > Name.TYPE) break;
-                    if (!wanted) return name;
-                    wanted = visitor.test(name, terms.value());
-                }
-                terms.status();
-                return ABSENT;
+        return database.scan(first, Cache.SPARE, terms -> {
+            for (boolean wanted = true; terms.key() instanceof byte[] name && name[0] <= Name.TYPE; terms.next()) {
+                if (!wanted) return name;
+                wanted = visitor.test(name, terms.value());
             }
+            return ABSENT;
         });
     }
 
@@ -150,15 +130,12 @@ final class IndexFiles {
 
     /** Looks at what the files hold now of the keys made at or after a time. */
     KeyHorizon keysSince(long millis, int maxKeys) {
-        return database.call(rocks -> {
-            try (RocksIterator keys = rocks.newIterator(database.settings.reads)) {
-                LongStream.Builder hashes = LongStream.builder();
-                keys.seek(KeyNames.firstAt(millis));
-                for (int n = 0; n < maxKeys && keys.isValid(); n++, keys.next()) hashes.add(new Name(keys.key()).hash);
-                keys.status();
-                long until = keys.isValid() ? KeyNames.time(keys.key(), 0) : Long.MAX_VALUE;
-                return new KeyHorizon(millis, until, hashes.build().sorted().toArray());
-            }
+        return database.scan(KeyNames.firstAt(millis), Cache.FILL, keys -> {
+            LongStream.Builder hashes = LongStream.builder();
+            for (int n = 0; n < maxKeys && keys.key() instanceof byte[] key; n++, keys.next())
+                hashes.add(new Name(key).hash);
+            long until = keys.key() instanceof byte[] next ? KeyNames.time(next, 0) : Long.MAX_VALUE;
+            return new KeyHorizon(millis, until, hashes.build().sorted().toArray());
         });
     }
 
@@ -170,20 +147,17 @@ final class IndexFiles {
 
     /** Empty if the key is absent: no stored value is. */
     private byte[] read(byte[] key) {
-        return database.call(rocks -> Objects.requireNonNullElse(rocks.get(database.settings.reads, key), ABSENT));
+        return database.get(key, value -> value == null ? ABSENT : value);
     }
 
     TypeCodes typeCodes(int assigned) {
-        return database.call(rocks -> {
-            var codes = new TypeCodes();
-            for (int code = 1; code <= assigned; code++) {
-                byte[] name = rocks.get(typeCodeKey(code));
-                if (name == null || codes.assign(name, 0, name.length, new Name(name).hash) != code) {
-                    throw new DamagedIndexException("the name of event type " + code + " is missing");
-                }
-            }
-            return codes;
-        });
+        var codes = new TypeCodes();
+        for (int code = 1; code <= assigned; code++) {
+            byte[] name = read(typeCodeKey(code));
+            if (name.length == 0 || codes.assign(name, 0, name.length, new Name(name).hash) != code)
+                throw database.remember(new DamagedIndexException("the name of event type " + code + " is missing"));
+        }
+        return codes;
     }
 
     static byte[] typeCodeKey(int code) {

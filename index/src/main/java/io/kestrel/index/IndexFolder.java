@@ -39,7 +39,7 @@ final class IndexFolder {
      * to the old name would overwrite the index itself; so the old names go first.
      */
     static Path emptyStaging(Path folder) {
-        Path staging = folder.resolve(STAGING);
+        Path staging = staging(folder);
         try {
             Files.createDirectories(staging);
             try (Stream<Path> files = Files.list(staging)) {
@@ -49,6 +49,10 @@ final class IndexFolder {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static Path staging(Path folder) {
+        return folder.resolve(STAGING);
     }
 
     static void setAside(Path folder) {

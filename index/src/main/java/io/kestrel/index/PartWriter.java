@@ -1,6 +1,5 @@
 package io.kestrel.index;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +19,7 @@ final class PartWriter implements AutoCloseable {
     /** In a hurry, this many times as many threads read tails as write files. */
     private static final int READERS_PER_THREAD = 4;
 
-    private final Database database;
+    private final IndexStore database;
     private final IndexFiles files;
     private final TypeCodes typeCodes;
     private final int blockPostings;
@@ -30,7 +29,7 @@ final class PartWriter implements AutoCloseable {
 
     private final @Nullable ExecutorService helpers;
 
-    PartWriter(Database database, IndexFiles files, TypeCodes typeCodes, IndexOptions options) {
+    PartWriter(IndexStore database, IndexFiles files, TypeCodes typeCodes, IndexOptions options) {
         this.database = database;
         this.files = files;
         this.typeCodes = typeCodes;
@@ -51,11 +50,11 @@ final class PartWriter implements AutoCloseable {
      */
     List<String> write(FrozenPart frozen, RandomGenerator random, boolean hurry) throws RocksDBException {
         MemoryPart part = frozen.part();
-        Path folder = IndexFolder.emptyStaging(database.folder);
+        database.discardNewFiles();
         var sealings = startSealing(part, random, hurry ? READERS_PER_THREAD * threads : 1);
         List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
         try {
-            tasks.add(inBackground(() -> writeKeys(part, folder)));
+            tasks.add(inBackground(() -> writeKeys(part)));
             int[] order = part.terms.sorted();
             Sealing sealing = Sealing.empty();
             for (var share : sealings) sealing.addAll(result(share));
@@ -63,9 +62,9 @@ final class PartWriter implements AutoCloseable {
             int slices = Math.clamp(1 + part.terms.size() / termsPerSlice, 1, threads);
             for (int slice = 1; slice < slices; slice++) {
                 int number = slice;
-                tasks.add(inBackground(() -> writeSlice(postings, number, slices, folder)));
+                tasks.add(inBackground(() -> writeSlice(postings, number, slices)));
             }
-            List<String> written = writeSlice(postings, 0, slices, folder);
+            List<String> written = writeSlice(postings, 0, slices);
             for (var task : tasks) written.addAll(result(task));
             return written;
         } finally {
@@ -84,8 +83,8 @@ final class PartWriter implements AutoCloseable {
                 .toList();
     }
 
-    private List<String> writeSlice(PostingFiles postings, int slice, int slices, Path folder) throws RocksDBException {
-        try (var file = new SortedFile(folder.resolve("postings-" + slice + ".sst"), database.settings)) {
+    private List<String> writeSlice(PostingFiles postings, int slice, int slices) throws RocksDBException {
+        try (var file = database.newFile("postings-" + slice + ".sst")) {
             postings.write(slice, slices, file);
             List<String> written = new ArrayList<>();
             file.finish(written);
@@ -94,10 +93,10 @@ final class PartWriter implements AutoCloseable {
     }
 
     /** Time-ordered keys get a file of their own. A look-up skips it by its range alone. */
-    private List<String> writeKeys(MemoryPart part, Path folder) throws RocksDBException {
+    private List<String> writeKeys(MemoryPart part) throws RocksDBException {
         var out = new Varints.Writer();
-        try (var other = new SortedFile(folder.resolve("keys.sst"), database.settings);
-                var timed = new SortedFile(folder.resolve("timed-keys.sst"), database.settings)) {
+        try (var other = database.newFile("keys.sst");
+                var timed = database.newFile("timed-keys.sst")) {
             for (int number : part.keys.sorted()) {
                 byte[] name = part.keys.name(number);
                 KeyRange range = Objects.requireNonNull(part.keyRange(number));

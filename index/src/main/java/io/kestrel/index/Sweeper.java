@@ -1,6 +1,5 @@
 package io.kestrel.index;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +27,7 @@ final class Sweeper {
     /** The files of one step, and the mark that holds once they have been ingested. */
     record Step(List<String> files, SweepMark mark) {}
 
-    private final Database database;
+    private final IndexStore database;
     private final IndexFiles files;
     private final long originPosition;
     private final long leastEvents;
@@ -39,7 +38,7 @@ final class Sweeper {
     private final int leastPostings;
     private SweepMark mark;
 
-    Sweeper(Database database, IndexFiles files, IndexOptions options, long originPosition) {
+    Sweeper(IndexStore database, IndexFiles files, IndexOptions options, long originPosition) {
         this.database = database;
         this.files = files;
         this.originPosition = originPosition;
@@ -69,8 +68,8 @@ final class Sweeper {
         List<String> written = new ArrayList<>();
         // Each file is one more for look-ups to ask, which the mark alone is worth only at the end.
         if (changes.bytes == 0 && !reached.isOver()) return new Step(written, reached);
-        Path path = IndexFolder.emptyStaging(database.folder).resolve("sweep.sst");
-        try (var file = new SortedFile(path, database.settings)) {
+        database.discardNewFiles();
+        try (var file = database.newFile("sweep.sst")) {
             for (var block : changes.blocks.entrySet()) file.put(block.getKey(), block.getValue());
             for (var tail : changes.tails) file.put(tail.getKey(), tail.getValue());
             file.put(SweepMark.KEY, reached.encode());

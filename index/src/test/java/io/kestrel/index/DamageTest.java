@@ -60,7 +60,7 @@ class DamageTest {
     @Test
     void aScrubFindsDamageBehindTheCacheAndNothingIsAnsweredAfterwards() throws IOException {
         try (var index = open(sound())) {
-            index.database().call(rocks -> {
+            ((Database) index.database()).call(rocks -> {
                 rocks.pauseBackgroundWork();
                 return true;
             });

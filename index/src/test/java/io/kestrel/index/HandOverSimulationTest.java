@@ -1,180 +1,83 @@
 package io.kestrel.index;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHash;
-import io.kestrel.log.ChainHead;
-import io.kestrel.model.Event;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Interleaves adding, syncing the log, flushing, failing to flush, sweeping, crashing and asking, all chosen by one seed and on one
- * thread. Replay a failure with {@code -Dkestrel.seed=N}; run more with {@code -Dkestrel.seeds=N}.
- */
+/** Replay a failure with {@code -Dkestrel.seed=N}; run more with {@code -Dkestrel.seeds=N}. */
 class HandOverSimulationTest {
-    private static final int STEPS = 400;
+    private static final int LONG_RUN_STEPS = 400;
 
     static LongStream seeds() {
-        Long only = Long.getLong("kestrel.seed");
-        return only != null ? LongStream.of(only) : LongStream.rangeClosed(1, Long.getLong("kestrel.seeds", 16));
+        return seedsUpTo(16);
     }
 
     @ParameterizedTest(name = "-Dkestrel.seed={0}")
     @MethodSource("seeds")
-    void everyAnswerMatchesAPlainScan(long seed, @TempDir Path folder) throws IOException {
-        try (var simulation = new Simulation(seed, folder)) {
-            for (int step = 0; step < STEPS; step++) simulation.step();
-            simulation.restartPolitely();
-        } catch (AssertionError | RuntimeException e) {
-            throw new AssertionError("replay with -Dtest=HandOverSimulationTest -Dkestrel.seed=" + seed, e);
+    void onRocksDb(long seed, @TempDir Path folder) {
+        run("onRocksDb", seed, new RealFiles(folder), LONG_RUN_STEPS);
+    }
+
+    /** Most runs are short, since the plain scan makes a run's cost grow with the square of its length. */
+    @Test
+    void onASimulatedStore() {
+        seedsUpTo(2000)
+                .parallel()
+                .forEach(seed ->
+                        run("onASimulatedStore", seed, new SimulatedFiles(), seed % 50 == 0 ? LONG_RUN_STEPS : 80));
+    }
+
+    @Test
+    void aStoreThatTakesInHalfOfAFlushIsNoticed() {
+        assertThatThrownBy(() -> {
+                    for (long seed = 1; seed <= 20; seed++)
+                        run("", seed, new SimulatedFiles().losingTheFirstFile(), 80);
+                })
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static LongStream seedsUpTo(long usualCount) {
+        Long only = Long.getLong("kestrel.seed");
+        return only != null
+                ? LongStream.of(only)
+                : LongStream.rangeClosed(1, Long.getLong("kestrel.seeds", usualCount));
+    }
+
+    private static void run(String test, long seed, HandOverSimulation.Medium medium, int steps) {
+        try (var simulation = new HandOverSimulation(seed, medium)) {
+            simulation.run(steps);
+        } catch (AssertionError | RuntimeException | IOException e) {
+            throw new AssertionError(
+                    "replay with -Dtest=HandOverSimulationTest#" + test + " -Dkestrel.seed=" + seed, e);
         }
     }
 
-    private static final class Simulation implements AutoCloseable {
-        private final SplittableRandom random;
-        private final Path folder;
-        private final RandomTraffic traffic;
-        private final History history;
-        private final Deque<Batch> unindexed = new ArrayDeque<>();
-        private final List<IndexView> views = new ArrayList<>();
-        private EventIndex index;
-        private long durableThrough;
-        /** Where the files ended after an ingestion that took effect but reported a failure. */
-        private long ingestedThrough;
-
-        Simulation(long seed, Path folder) {
-            this.random = new SplittableRandom(seed);
-            this.folder = folder;
-            this.traffic = new RandomTraffic(random, random.nextBoolean() ? 5 : 100);
-            this.history = new History(
-                    random.nextBoolean() ? ChainHead.EMPTY : new ChainHead(30_000_000_000L, ChainHash.ZERO, 0));
-            this.durableThrough = history.origin.position();
-            if (random.nextInt(3) == 0) useUpNearlyAllTypeCodes();
-            this.index = open();
-        }
-
-        private void useUpNearlyAllTypeCodes() {
-            history.append(
-                    "filler",
-                    IntStream.range(0, TypeCodes.MAX - 3)
-                            .mapToObj(n -> Event.of("Filler" + n))
-                            .toArray(Event[]::new));
-        }
-
-        private EventIndex open() {
-            var options = IndexOptions.TINY
-                    .withFlushAge(Duration.ofDays(1))
-                    .withMemoryBytes(1L << random.nextInt(13, 20))
-                    .withBlockPostings(1 << random.nextInt(6))
-                    .withThreads(random.nextInt(1, 4));
-            EventIndex opened = EventIndex.openWithoutFlushing(folder, options, () -> durableThrough, history.origin);
-            unindexed.clear();
-            unindexed.addAll(history.after(opened.head()));
-            views.clear();
-            return opened;
-        }
-
-        void step() throws IOException {
-            int choice = random.nextInt(100);
-            if (choice < 55) add();
-            else if (choice < 70)
-                durableThrough = random.nextLong(durableThrough, history.head().position() + 1);
-            else if (choice < 91) flush();
-            else if (choice < 94) failToIngest();
-            else if (choice < 96) failToFlush();
-            else if (choice < 98) crash();
-            else views.add(index.view());
-            if (random.nextInt(3) == 0) index.flusher().loadSeenTerms(1 << random.nextInt(11));
-            if (random.nextInt(8) == 0) sweep();
-
-            traffic.interrogate(index.view(), history);
-            if (!views.isEmpty()) traffic.interrogate(views.get(random.nextInt(views.size())), history);
-        }
-
-        private void add() {
-            if (unindexed.isEmpty()) unindexed.add(traffic.commitTo(history));
-            while (!unindexed.isEmpty() && index.hasRoom()) index.add(unindexed.remove());
-        }
-
-        private void flush() {
-            index.flusher().flushOne(random);
-            assertThat(index.damage()).isNull();
-            assertThat(index.flushedThrough()).isLessThanOrEqualTo(durableThrough);
-        }
-
-        private void sweep() {
-            int terms = 1 << random.nextInt(11);
-            index.flusher().sweepSome(() -> random.nextInt(terms) > 0, files -> {
-                if (random.nextInt(8) > 0) index.database().ingest(files);
-                if (random.nextInt(4) == 0) throw new UncheckedIOException(new IOException("simulated"));
-            });
-            assertThat(index.damage()).isNull();
-        }
-
-        private void failToFlush() throws IOException {
-            long before = savedThrough();
-            try (var _ = new BlockedStaging(folder)) {
-                flush();
-            }
-            assertThat(savedThrough()).isEqualTo(before);
-        }
-
-        private void failToIngest() {
-            index.flusher().flushOne(random, files -> {
-                if (random.nextBoolean()) {
-                    index.database().ingest(files);
-                    ingestedThrough = Objects.requireNonNull(
-                                    new IndexFiles(index.database(), IndexOptions.TINY, 0).checkpoint())
-                            .head()
-                            .position();
-                }
-                throw new UncheckedIOException(new IOException("simulated"));
-            });
-        }
-
-        private long savedThrough() {
-            return Math.max(index.flushedThrough(), ingestedThrough);
-        }
-
-        private void crash() throws IOException {
-            long flushed = savedThrough();
-            index.close(false);
-            Path halfWritten = IndexFolder.emptyStaging(folder).resolve("postings-0.sst");
-            Files.write(halfWritten, new byte[random.nextInt(100)], StandardOpenOption.CREATE_NEW);
-            index = open();
-            assertThat(index.head().position()).isEqualTo(flushed);
-        }
-
-        void restartPolitely() {
-            durableThrough = history.head().position();
-            ChainHead head = index.head();
-            index.close();
-            index = open();
-            assertThat(index.head()).isEqualTo(head);
-            for (int n = 0; n < 200; n++) traffic.interrogate(index.view(), history);
-            index.verify(_ -> {});
+    private record RealFiles(Path folder) implements HandOverSimulation.Medium {
+        @Override
+        public IndexStore open(IndexOptions options) {
+            IndexFolder.prepare(folder);
+            return new Database(folder, options);
         }
 
         @Override
-        public void close() {
-            index.close(false);
+        public void whileFull(Runnable work) throws IOException {
+            try (var _ = new BlockedStaging(folder)) {
+                work.run();
+            }
+        }
+
+        @Override
+        public void leaveAHalfWrittenFile(int bytes) throws IOException {
+            Path halfWritten = IndexFolder.emptyStaging(folder).resolve("postings-0.sst");
+            Files.write(halfWritten, new byte[bytes], StandardOpenOption.CREATE_NEW);
         }
     }
 }

@@ -1,0 +1,46 @@
+package io.kestrel.index;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/** A new file in RocksDB's own format. */
+final class TableFile implements SortedFile {
+    private final Path path;
+    private final SstFileWriter writer;
+    private boolean opened;
+
+    TableFile(Path path, RocksSettings settings) {
+        this.path = path;
+        this.writer = new SstFileWriter(settings.newFiles, settings.database);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) throws RocksDBException {
+        opened().put(key, value);
+    }
+
+    @Override
+    public void append(byte[] key, byte[] value) throws RocksDBException {
+        opened().merge(key, value);
+    }
+
+    private SstFileWriter opened() throws RocksDBException {
+        if (!opened) writer.open(path.toString());
+        opened = true;
+        return writer;
+    }
+
+    @Override
+    public void finish(List<String> finished) throws RocksDBException {
+        if (!opened) return;
+        writer.finish();
+        finished.add(path.toString());
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+}

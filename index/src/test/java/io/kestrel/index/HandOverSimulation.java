@@ -1,0 +1,166 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHash;
+import io.kestrel.log.ChainHead;
+import io.kestrel.model.Event;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Interleaves adding, syncing the log, flushing, failing to flush, sweeping, crashing and asking, all chosen by one seed.
+ * Every answer must match a plain scan.
+ */
+final class HandOverSimulation implements AutoCloseable {
+    /** What the index's files are kept on. */
+    interface Medium {
+        IndexStore open(IndexOptions options);
+
+        /** No new file can be written while {@code work} runs. */
+        void whileFull(Runnable work) throws IOException;
+
+        void leaveAHalfWrittenFile(int bytes) throws IOException;
+    }
+
+    private final SplittableRandom random;
+    private final Medium medium;
+    private final RandomTraffic traffic;
+    private final History history;
+    private final Deque<Batch> unindexed = new ArrayDeque<>();
+    private final List<IndexView> views = new ArrayList<>();
+    private EventIndex index;
+    private long durableThrough;
+    /** Where the files ended after an ingestion that took effect but reported a failure. */
+    private long ingestedThrough;
+
+    HandOverSimulation(long seed, Medium medium) {
+        this.random = new SplittableRandom(seed);
+        this.medium = medium;
+        this.traffic = new RandomTraffic(random, random.nextBoolean() ? 5 : 100);
+        this.history =
+                new History(random.nextBoolean() ? ChainHead.EMPTY : new ChainHead(30_000_000_000L, ChainHash.ZERO, 0));
+        this.durableThrough = history.origin.position();
+        if (random.nextInt(3) == 0) useUpNearlyAllTypeCodes();
+        this.index = open();
+    }
+
+    private void useUpNearlyAllTypeCodes() {
+        history.append(
+                "filler",
+                IntStream.range(0, TypeCodes.MAX - 3)
+                        .mapToObj(n -> Event.of("Filler" + n))
+                        .toArray(Event[]::new));
+    }
+
+    private EventIndex open() {
+        var options = IndexOptions.TINY
+                .withFlushAge(Duration.ofDays(1))
+                .withMemoryBytes(1L << random.nextInt(13, 20))
+                .withBlockPostings(1 << random.nextInt(6))
+                .withThreads(random.nextInt(1, 4));
+        EventIndex opened =
+                EventIndex.openWithoutFlushing(medium.open(options), options, () -> durableThrough, history.origin);
+        unindexed.clear();
+        unindexed.addAll(history.after(opened.head()));
+        views.clear();
+        return opened;
+    }
+
+    void run(int steps) throws IOException {
+        for (int step = 0; step < steps; step++) step();
+        restartPolitely(steps / 2);
+    }
+
+    private void step() throws IOException {
+        int choice = random.nextInt(100);
+        if (choice < 55) add();
+        else if (choice < 70)
+            durableThrough = random.nextLong(durableThrough, history.head().position() + 1);
+        else if (choice < 91) flush();
+        else if (choice < 94) failToIngest();
+        else if (choice < 96) failToFlush();
+        else if (choice < 98) crash();
+        else views.add(index.view());
+        if (random.nextInt(3) == 0) index.flusher().loadSeenTerms(1 << random.nextInt(11));
+        if (random.nextInt(8) == 0) sweep();
+
+        traffic.interrogate(index.view(), history);
+        if (!views.isEmpty()) traffic.interrogate(views.get(random.nextInt(views.size())), history);
+    }
+
+    private void add() {
+        if (unindexed.isEmpty()) unindexed.add(traffic.commitTo(history));
+        while (!unindexed.isEmpty() && index.hasRoom()) index.add(unindexed.remove());
+    }
+
+    private void flush() {
+        index.flusher().flushOne(random);
+        assertThat(index.damage()).isNull();
+        assertThat(index.flushedThrough()).isLessThanOrEqualTo(durableThrough);
+    }
+
+    private void sweep() {
+        int terms = 1 << random.nextInt(11);
+        index.flusher().sweepSome(() -> random.nextInt(terms) > 0, files -> {
+            if (random.nextInt(8) > 0) index.database().ingest(files);
+            if (random.nextInt(4) == 0) throw new UncheckedIOException(new IOException("simulated"));
+        });
+        assertThat(index.damage()).isNull();
+    }
+
+    private void failToFlush() throws IOException {
+        long before = savedThrough();
+        medium.whileFull(this::flush);
+        assertThat(savedThrough()).isEqualTo(before);
+    }
+
+    private void failToIngest() {
+        index.flusher().flushOne(random, files -> {
+            if (random.nextBoolean()) {
+                index.database().ingest(files);
+                ingestedThrough = Objects.requireNonNull(
+                                new IndexFiles(index.database(), IndexOptions.TINY, 0).checkpoint())
+                        .head()
+                        .position();
+            }
+            throw new UncheckedIOException(new IOException("simulated"));
+        });
+    }
+
+    private long savedThrough() {
+        return Math.max(index.flushedThrough(), ingestedThrough);
+    }
+
+    private void crash() throws IOException {
+        long flushed = savedThrough();
+        index.close(false);
+        medium.leaveAHalfWrittenFile(random.nextInt(100));
+        index = open();
+        assertThat(index.head().position()).isEqualTo(flushed);
+    }
+
+    private void restartPolitely(int questions) {
+        durableThrough = history.head().position();
+        ChainHead head = index.head();
+        index.close();
+        index = open();
+        assertThat(index.head()).isEqualTo(head);
+        for (int n = 0; n < questions; n++) traffic.interrogate(index.view(), history);
+        index.verify(_ -> {});
+    }
+
+    @Override
+    public void close() {
+        index.close(false);
+    }
+}

@@ -1,0 +1,194 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** An index's files in a sorted map, which outlives each {@link IndexStore} opened on it. It is as strict as RocksDB about order. */
+final class SimulatedFiles implements HandOverSimulation.Medium {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Change(byte[] key, byte[] value, boolean appends) {}
+
+    private final NavigableMap<byte[], byte[]> stored = new TreeMap<>(Arrays::compareUnsigned);
+    private final Map<String, List<Change>> newFiles = new ConcurrentHashMap<>();
+    private volatile boolean full;
+    private boolean losesTheFirstFile;
+
+    /** A store that lies, to show that the checks notice. */
+    SimulatedFiles losingTheFirstFile() {
+        losesTheFirstFile = true;
+        return this;
+    }
+
+    @Override
+    public IndexStore open(IndexOptions options) {
+        return new Store();
+    }
+
+    @Override
+    public void whileFull(Runnable work) {
+        full = true;
+        work.run();
+        full = false;
+    }
+
+    @Override
+    public void leaveAHalfWrittenFile(int bytes) {
+        newFiles.put("postings-0.sst", List.of(new Change(Checkpoint.KEY, new byte[bytes], false)));
+    }
+
+    private void apply(Change change) {
+        if (!change.appends) stored.put(change.key, change.value);
+        else
+            stored.merge(change.key, change.value, (start, end) -> {
+                byte[] joined = Arrays.copyOf(start, start.length + end.length);
+                System.arraycopy(end, 0, joined, start.length, end.length);
+                return joined;
+            });
+    }
+
+    private final class Store implements IndexStore {
+        private volatile @Nullable DamagedIndexException damage;
+
+        @Override
+        public Path folder() {
+            return Path.of("simulated");
+        }
+
+        @Override
+        public <T> T get(byte[] key, Decoder<T> decoder) {
+            return decoder.decode(stored.get(key));
+        }
+
+        @Override
+        public <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan) {
+            try {
+                return scan.over(new Place(firstKey));
+            } catch (RocksDBException e) {
+                throw new AssertionError(e);
+            }
+        }
+
+        @Override
+        public void discardNewFiles() {
+            newFiles.clear();
+        }
+
+        @Override
+        public SortedFile newFile(String name) {
+            return new NewFile(name);
+        }
+
+        @Override
+        public void ingest(List<String> files) {
+            for (String file : files.subList(losesTheFirstFile ? 1 : 0, files.size()))
+                Objects.requireNonNull(newFiles.remove(file)).forEach(SimulatedFiles.this::apply);
+        }
+
+        @Override
+        public <T> T reopen(byte[] key, Decoder<T> check) {
+            return get(key, check);
+        }
+
+        @Override
+        public int uncompactedFiles() {
+            return 0;
+        }
+
+        @Override
+        public void hurryCompaction(boolean hurry) {}
+
+        @Override
+        public void verify(LongConsumer throttle) {
+            requireSound();
+        }
+
+        @Override
+        public DamagedIndexException remember(DamagedIndexException found) {
+            damage = found;
+            return found;
+        }
+
+        @Override
+        public @Nullable DamagedIndexException damage() {
+            return damage;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final class Place implements IndexStore.Entries {
+        private Map.@Nullable Entry<byte[], byte[]> entry;
+
+        Place(byte[] firstKey) {
+            entry = stored.ceilingEntry(firstKey);
+        }
+
+        @Override
+        public byte @Nullable [] key() {
+            return entry == null ? null : entry.getKey();
+        }
+
+        @Override
+        public byte[] value() {
+            return Objects.requireNonNull(entry).getValue();
+        }
+
+        @Override
+        public void next() {
+            entry = stored.higherEntry(Objects.requireNonNull(entry).getKey());
+        }
+    }
+
+    private final class NewFile implements SortedFile {
+        private final String name;
+        private final List<Change> changes = new ArrayList<>();
+
+        NewFile(String name) {
+            this.name = name;
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            add(new Change(key.clone(), value.clone(), false));
+        }
+
+        @Override
+        public void append(byte[] key, byte[] value) {
+            add(new Change(key.clone(), value.clone(), true));
+        }
+
+        private void add(Change change) {
+            if (full) throw new UncheckedIOException(new IOException("No space left on device"));
+            if (!changes.isEmpty() && Arrays.compareUnsigned(changes.getLast().key, change.key) >= 0)
+                throw new AssertionError("the keys of " + name + " are out of order");
+            changes.add(change);
+        }
+
+        @Override
+        public void finish(List<String> finished) {
+            if (changes.isEmpty()) return;
+            assertThat(newFiles.put(name, changes))
+                    .as("a file left over as " + name)
+                    .isNull();
+            finished.add(name);
+        }
+
+        @Override
+        public void close() {}
+    }
+}
