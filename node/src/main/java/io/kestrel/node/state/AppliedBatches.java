@@ -20,6 +20,11 @@ public final class AppliedBatches {
         this.through = after;
     }
 
+    /** Whether the last batch came from the disk. */
+    boolean isOnDisk() {
+        return onDisk != null;
+    }
+
     /** Null when there is no next batch yet. After an exception the same batch is tried again. */
     public @Nullable Batch next() {
         if (through >= applied.head().position()) return null;

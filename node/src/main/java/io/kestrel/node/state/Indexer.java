@@ -9,6 +9,8 @@ import io.kestrel.log.DamagedLogException;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,13 +40,15 @@ public final class Indexer implements AutoCloseable {
     private final Failures failures;
 
     private final Loop loop;
+    private final ExecutorService reader = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("kestrel-indexer-reader").daemon().factory());
     private final AtomicReference<@Nullable String> rebuildReason = new AtomicReference<>();
     private final AtomicLong rebuilds = new AtomicLong();
     private volatile @Nullable EventIndex index;
     private volatile boolean held;
 
     /** Null until the index has been found to end on a batch of this log. */
-    private @Nullable AppliedBatches feed;
+    private @Nullable BatchesAhead feed;
 
     public Indexer(
             Path folder,
@@ -135,7 +139,8 @@ public final class Indexer implements AutoCloseable {
                 rebuild("it was built from another log, which differs at or before position " + end.position());
                 return Loop.AGAIN;
             }
-            feed = new AppliedBatches(applied, end.position());
+            var batches = new AppliedBatches(applied, end.position());
+            feed = new BatchesAhead(batches::next, batches::isOnDisk, reader);
             indexed.publish(open.view());
         }
         if (open.damage() instanceof DamagedIndexException damage) throw damage;
@@ -162,6 +167,7 @@ public final class Indexer implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        reader.shutdown();
         indexed.withdraw();
         if (index instanceof EventIndex open) open.close();
     }

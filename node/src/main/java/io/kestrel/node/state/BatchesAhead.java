@@ -1,0 +1,57 @@
+package io.kestrel.node.state;
+
+import io.kestrel.log.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** While batches come from the disk, reads the next few on another thread. That is a third of the work of catching up. */
+final class BatchesAhead {
+    private static final int BYTES_AT_ONCE = 512 << 10;
+
+    private final Supplier<@Nullable Batch> source;
+    private final BooleanSupplier sourceIsOnDisk;
+    private final Executor reader;
+    private final Deque<Batch> ready = new ArrayDeque<>();
+    /** While there is one, only its thread uses the source. */
+    private @Nullable CompletableFuture<List<Batch>> coming;
+
+    /** @param source gives null when there is no next batch yet, and after an exception tries the same one again */
+    BatchesAhead(Supplier<@Nullable Batch> source, BooleanSupplier sourceIsOnDisk, Executor reader) {
+        this.source = source;
+        this.sourceIsOnDisk = sourceIsOnDisk;
+        this.reader = reader;
+    }
+
+    /** Behaves as the source does. */
+    @Nullable
+    Batch next() {
+        if (!ready.isEmpty()) return ready.remove();
+        CompletableFuture<List<Batch>> arrived = coming;
+        coming = null;
+        if (arrived != null) ready.addAll(arrived.join());
+        Batch next = ready.isEmpty() ? source.get() : ready.remove();
+        if (next != null && sourceIsOnDisk.getAsBoolean())
+            coming = CompletableFuture.supplyAsync(this::readSome, reader);
+        return next;
+    }
+
+    private List<Batch> readSome() {
+        List<Batch> batches = new ArrayList<>();
+        try {
+            for (int bytes = 0; bytes < BYTES_AT_ONCE && source.get() instanceof Batch batch; ) {
+                batches.add(batch);
+                bytes += batch.bytes().length;
+            }
+        } catch (RuntimeException metAgainByTheCaller) {
+            // It asks the source itself once it has used up what could be read.
+        }
+        return batches;
+    }
+}
