@@ -47,7 +47,10 @@ public final class Subscriptions implements AutoCloseable {
         this.failures = failures;
         this.paceNanos = pace.toNanos();
         this.loop = new Loop("subscriptions", this::round, onFatal);
-        indexed.onAdvance(loop::signal);
+        indexed.onAdvance(() -> {
+            // Waking a thread for each batch took a sixth of the time of an indexer that was catching up.
+            if (!open.isEmpty()) loop.signal();
+        });
         loop.start();
     }
 
