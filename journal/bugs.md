@@ -36,3 +36,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - An old segment swapped for another log's was served until the scrubber reached it. Every read is now held against a checksum that is tied to the hash chain. `SwappedSegmentTest`, `HealingTest.segmentsOverwrittenUnderARunningNodeAreNeverServed`
 - A break in the chain that was seen as the log opened outlived the setting aside of what caused it, so the node never became ready again. `HealingTest.aLastSegmentFromAnotherHistoryIsNeverServed`
 - A single voter cut off its last acknowledged write as unfinished, if that was damaged as the power failed. `DamageTest.aSoleVoterStopsAndSaysSoWhenItsLastWriteIsDamagedAsThePowerFails`
+- A node that returned under load opened its HTTP port with none of that code loaded, and every waiting client arrived at once. It now rehearses a request 300 times first. No test can hold it to a time; the rehearsal checks its own answers at each start.

@@ -2,6 +2,7 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Entrance;
 import io.kestrel.gateway.access.ServerTls;
+import io.kestrel.gateway.access.Tokens;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.gateway.door.Transport;
 import io.kestrel.node.Administration;
@@ -41,10 +42,8 @@ public final class HttpDoor implements AutoCloseable {
         routes.add(MetricsRoute.of(desk, admin));
         routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);
-        var limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(LONGEST_URL_BYTES)
-                .setMaxHeaderSize(LONGEST_HEADERS_BYTES)
-                .setMaxChunkSize(64 << 10);
+        var open = new Entrance(entrance.lobby(), null, Tokens.notAskedFor());
+        Rehearsal.run(channel -> equip(channel, open, desk, router));
         ServerBootstrap server = new ServerBootstrap()
                 .group(transport.loops())
                 .channelFactory(transport.listeners(entrance.lobby()))
@@ -53,15 +52,7 @@ public final class HttpDoor implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        ServerTls tls = entrance.tls();
-                        if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
-                        var connection = new Connection(channel, entrance, desk, router);
-                        channel.pipeline()
-                                .addLast(
-                                        new IdleStateHandler(0, 0, IDLE_SECONDS),
-                                        connection.headMeter(),
-                                        new HttpServerCodec(limits),
-                                        connection);
+                        equip(channel, entrance, desk, router);
                     }
                 });
         return new HttpDoor(Transport.bind("HTTP", address, () -> {
@@ -69,6 +60,22 @@ public final class HttpDoor implements AutoCloseable {
             if (!bound.isSuccess()) throw new IOException(bound.cause());
             return bound.channel();
         }));
+    }
+
+    private static void equip(Channel channel, Entrance entrance, Desk desk, Router router) {
+        ServerTls tls = entrance.tls();
+        if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
+        var limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(LONGEST_URL_BYTES)
+                .setMaxHeaderSize(LONGEST_HEADERS_BYTES)
+                .setMaxChunkSize(64 << 10);
+        var connection = new Connection(channel, entrance, desk, router);
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(0, 0, IDLE_SECONDS),
+                        connection.headMeter(),
+                        new HttpServerCodec(limits),
+                        connection);
     }
 
     public InetSocketAddress address() {

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 /** One attempt on one node over HTTP. It waits well past the deadline, so that it is the node that must keep it. */
 final class HttpDoor implements Door {
     private static final Duration OVERTIME = Duration.ofSeconds(6);
+    private static final int PRACTICE_HANDSHAKES = 300;
 
     private final String node;
     private final String address;
@@ -100,6 +101,17 @@ final class HttpDoor implements Door {
                 .header("Last-Event-ID", after.toString())
                 .build();
         return EventSource.feed(keys.http().sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()));
+    }
+
+    /** A first handshake takes this process a tenth of a second, for which it holds up every errand on its carrier thread. */
+    void practiseHandshakes() {
+        for (int i = 0; keys.isSecure() && i < PRACTICE_HANDSHAKES; i++) {
+            try (HttpLine line = HttpLine.open(address, keys, OVERTIME)) {
+                line.ask("GET", "/v1/status", new byte[0], OVERTIME);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     void closeIdleConnections() {

@@ -51,6 +51,10 @@ public final class Keyring {
         return http.sslContext().getSocketFactory().createSocket(plain, node.getHostString(), node.getPort(), true);
     }
 
+    boolean isSecure() {
+        return token != null;
+    }
+
     String header() {
         return token == null ? "" : "Authorization: Bearer " + token + "\r\n";
     }
