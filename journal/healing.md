@@ -63,7 +63,11 @@ A scan checks CRCs, SHA-256 and the chain at about 1 GB/s from the page cache (1
 16 MiB/s, which covers 9 TB in six days. Each pass starts at a random segment, so no state is needed for a node that restarts
 more often than that. It reads through the page cache: a page that is cached is checked there, not on the disk.
 
-## Left undone
+## Unreadable sectors
 
-- An unreadable sector (`EIO`) is reported, and the node should be replaced. Treating it as a hole was considered, but a disk
-  that fails every read for a moment would then make a starting node give up its whole log.
+A scan that meets `EIO` reads that piece again 4 KiB at a time, and every record that touches a bad sector is a hole. The kernel
+must read a page to write part of it, so a repair first fills the bad sectors with zeros; it does so only once a peer's entries are in hand.
+
+This was first left undone, because a disk that fails every read for a moment would make a starting node give up its log. So a
+start never cuts what it cannot read, and stops instead. The bound of 64 sectors is a judgement, not a measurement. All this is
+tested on a model of such a disk (`BadSectorTest`), not on a real one.

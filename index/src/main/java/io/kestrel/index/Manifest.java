@@ -1,5 +1,6 @@
 package io.kestrel.index;
 
+import io.kestrel.log.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ final class Manifest {
         } catch (NoSuchFileException e) {
             return false;
         } catch (IOException e) {
+            if (Disk.isUnreadable(e)) return false;
             throw new UncheckedIOException(e);
         }
     }

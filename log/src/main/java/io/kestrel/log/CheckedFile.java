@@ -44,6 +44,7 @@ public final class CheckedFile {
         } catch (NoSuchFileException e) {
             return Optional.empty();
         } catch (IOException e) {
+            if (Disk.isUnreadable(e)) throw new DamagedFileException(file);
             throw new UncheckedIOException("cannot read " + file, e);
         }
         if (!isIntact(bytes)) throw new DamagedFileException(file);
@@ -111,9 +112,8 @@ public final class CheckedFile {
         byte[] expected = known;
         if (expected == null) return Optional.empty();
         try {
-            byte[] found = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-            if (Arrays.equals(found, encode(expected))) return Optional.empty();
-            new Quarantine(directory()).copy(file, 0, found.length);
+            if (holds(encode(expected))) return Optional.empty();
+            new Quarantine(directory()).copy(file, 0, Long.MAX_VALUE);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot check " + file, e);
         }
@@ -125,6 +125,15 @@ public final class CheckedFile {
     public static boolean isIntact(byte[] bytes) {
         return bytes.length >= HEADER_BYTES
                 && Bytes.getInt(bytes, 0) == Bytes.checksum(bytes, Integer.BYTES, bytes.length);
+    }
+
+    private boolean holds(byte[] bytes) throws IOException {
+        try {
+            return Arrays.equals(Files.readAllBytes(file), bytes);
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
+            throw e;
+        }
     }
 
     private byte[] encode(byte[] content) {

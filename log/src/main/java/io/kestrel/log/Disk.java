@@ -45,6 +45,11 @@ public final class Disk {
         return message.contains("no space") || message.contains("quota");
     }
 
+    /** Nor for EIO, which from a read means a bad sector. */
+    public static boolean isUnreadable(IOException failure) {
+        return String.valueOf(failure.getMessage()).contains("Input/output error");
+    }
+
     /** Returns false if the action failed because the disk is full. */
     static boolean unlessFull(Action action) throws IOException {
         try {

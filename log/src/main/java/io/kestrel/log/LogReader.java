@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
@@ -175,6 +176,10 @@ final class LogReader {
         try {
             T found = tryOnce(locate(by, wanted), proof != Proof.NONE, attempt);
             return found != null ? found : readCarefully(by, wanted, proof, attempt);
+        } catch (DyingDiskException e) {
+            // The attempt to repair it stops the node.
+            damage.add(locate(by, wanted).segment());
+            throw unreadable(locate(by, wanted), by, wanted, "read");
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the log in " + catalog.directory, e);
         }
@@ -223,12 +228,13 @@ final class LogReader {
 
     void mendSidecar(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
-        if (scan.holes().isEmpty()
-                && scan.table().isProven()
-                && !scan.matchesSidecar(catalog.directory)
-                && catalog.writeSidecar(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
-            damage.sidecarRebuilt();
-            LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
+        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesSidecar(catalog.directory)) {
+            // A new file also leaves any bad sector behind.
+            Files.deleteIfExists(segment.sidecar(catalog.directory));
+            if (catalog.writeSidecar(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
+                damage.sidecarRebuilt();
+                LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
+            }
         }
         // What is open may be a file that has been replaced since.
         catalog.files.forget(segment);
@@ -257,6 +263,9 @@ final class LogReader {
                 throw e;
             } catch (ClosedChannelException e) {
                 // Closed to make room for another file: open it again.
+            } catch (IOException e) {
+                if (Disk.isUnreadable(e)) return null;
+                throw e;
             }
         }
     }

@@ -30,6 +30,7 @@ public final class LogRepair {
     private final LogWriter writer;
     private final DamageList damage;
     private final int segmentBytes;
+    private int rewrittenSectors;
 
     LogRepair(Catalog catalog, LogReader reader, LogWriter writer, DamageList damage, int segmentBytes) {
         this.catalog = catalog;
@@ -61,6 +62,11 @@ public final class LogRepair {
         return damage.rebuiltSidecars();
     }
 
+    /** Writes the file of seals again if it has been damaged, and says so. */
+    public Optional<String> mendSeals() {
+        return catalog.seals.mend();
+    }
+
     /** Checks the segment that holds {@code index} and mends its sidecar. {@code onBytesRead} may block to slow it. */
     public Scrubbed scrub(long index, LongConsumer onBytesRead) {
         Inspection found = inspect(index, onBytesRead);
@@ -87,6 +93,8 @@ public final class LogRepair {
                 break;
             }
         }
+
+        if (repaired > 0) countRewritten(before.scan().badSectors().size());
 
         long unreadable = 0;
         // Deleted segments have come back as files of their own, so there may now be several to look at.
@@ -133,6 +141,15 @@ public final class LogRepair {
         } catch (DamagedLogException | NoSuchElementException e) {
             return Optional.empty();
         }
+    }
+
+    private void countRewritten(int sectors) {
+        rewrittenSectors += sectors;
+        if (rewrittenSectors <= BadSectors.MOST) return;
+        var dying = new DyingDiskException(
+                "More than %d unreadable sectors in %s have been rewritten since this node started"
+                        .formatted(BadSectors.MOST, catalog.directory));
+        throw new UncheckedIOException(dying.getMessage(), dying);
     }
 
     private record Inspection(Segment segment, long lastIndex, SegmentScan scan, long truncations) {}

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ final class ReadAhead implements Closeable {
     private final LongConsumer onBytesRead;
     private final long size;
     private final byte[] window;
+    private final NavigableSet<Long> badSectors = new TreeSet<>();
     private long windowOffset;
     private int windowBytes;
 
@@ -77,15 +80,21 @@ final class ReadAhead implements Closeable {
         return size;
     }
 
+    /** The offsets of those that have been met so far. */
+    NavigableSet<Long> badSectors() {
+        return badSectors;
+    }
+
     @Nullable
     RecordHeader headerAt(long offset) throws IOException {
+        if (touchesBadSector(offset, RecordHeader.BYTES)) return null;
         if (available(offset) >= RecordHeader.BYTES)
             return RecordHeader.decode(window, (int) (offset - windowOffset), offset);
         byte[] bytes = bytesAt(offset, RecordHeader.BYTES);
         return bytes == null ? null : RecordHeader.decode(bytes, 0, offset);
     }
 
-    /** Null if the file ends first. */
+    /** Null if the file ends first, or a bad sector is in the way. */
     byte @Nullable [] bytesAt(long offset, int length) throws IOException {
         if (offset + length > size) return null;
         byte[] bytes = new byte[length];
@@ -97,7 +106,14 @@ final class ReadAhead implements Closeable {
             System.arraycopy(window, (int) (at - windowOffset), bytes, done, part);
             done += part;
         }
-        return bytes;
+        return touchesBadSector(offset, length) ? null : bytes;
+    }
+
+    private boolean touchesBadSector(long offset, int length) {
+        return !badSectors.isEmpty()
+                && length > 0
+                && badSectors.ceiling(offset - offset % BadSectors.BYTES) instanceof Long bad
+                && bad < offset + length;
     }
 
     @Override
@@ -122,7 +138,22 @@ final class ReadAhead implements Closeable {
     }
 
     private int fill(ByteBuffer buffer, long offset) throws IOException {
+        try {
+            return fillAtOnce(buffer, offset);
+        } catch (IOException e) {
+            if (!Disk.isUnreadable(e)) throw e;
+        }
+        int length = (int) Math.min(buffer.capacity(), file.size() - offset);
+        for (int at = 0; at < length; at += BadSectors.BYTES) {
+            ByteBuffer sector = buffer.slice(at, Math.min(BadSectors.BYTES, buffer.capacity() - at));
+            if (!BadSectors.tryRead(file, sector, offset + at)) badSectors.add(offset + at);
+            if (badSectors.size() > BadSectors.MOST)
+                throw new DyingDiskException("More than " + BadSectors.MOST + " sectors of one segment cannot be read");
+        }
+        return length;
+    }
 
+    private int fillAtOnce(ByteBuffer buffer, long offset) throws IOException {
         // Direct I/O refuses to begin within a block, even just to report the end of the file.
         while (buffer.hasRemaining() && offset + buffer.position() < file.size()) {
             if (file.read(buffer, offset + buffer.position()) < 0) break;

@@ -57,6 +57,7 @@ final class Redo {
     private void apply(Segment segment, long offset, byte[] bytes) throws IOException {
         boolean written = Disk.unlessFull(() -> {
             try (var file = Disk.openForWriting(segment.file(directory))) {
+                BadSectors.clear(file, offset, offset + bytes.length);
                 Disk.write(file, offset, bytes);
                 Disk.syncOnce(() -> file.force(true));
             }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class Seals {
             var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
             while (in.remaining() >= SEAL_BYTES) unconfirmed.put(in.getLong(), in.getLong());
         } catch (DamagedFileException e) {
+            changed = true;
             LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
         }
         unconfirmed.tailMap(tail.firstIndex()).clear();
@@ -91,6 +93,10 @@ final class Seals {
                 changed = true;
             }
         }
+    }
+
+    Optional<String> mend() {
+        return file.mend();
     }
 
     /** Null if there are none, or while the file still holds seals that may turn out to be good. */

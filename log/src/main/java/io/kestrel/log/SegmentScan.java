@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class SegmentScan {
     /** What was written to this file, if that is still remembered. Any other header counts as damage. */
     private @Nullable SegmentTable written;
 
+    private NavigableSet<Long> badSectors = new TreeSet<>();
     private boolean chainIsInterrupted;
     private long position;
     private long offset;
@@ -90,6 +93,10 @@ final class SegmentScan {
         return holes;
     }
 
+    NavigableSet<Long> badSectors() {
+        return badSectors;
+    }
+
     /** Null if damage hides it. */
     @Nullable
     ChainHead chainAtEnd() {
@@ -102,8 +109,9 @@ final class SegmentScan {
             return Arrays.equals(
                     table.toSidecar(Seals.of(Objects.requireNonNull(chain))),
                     Files.readAllBytes(segment.sidecar(directory)));
-        } catch (NoSuchFileException e) {
-            return false;
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
+            throw e;
         }
     }
 
@@ -119,6 +127,7 @@ final class SegmentScan {
 
     private void read(Opening file, long lastIndex) throws IOException {
         try (ReadAhead in = file.open()) {
+            badSectors = in.badSectors();
             while (table.lastIndex() < lastIndex) {
                 RecordHeader header = in.headerAt(offset);
                 if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {

@@ -44,6 +44,7 @@ final class TailRecovery {
             synced = Math.max(Math.max(synced, scan.syncedThrough()), last.firstIndex() - 1);
             keep = lastIndexToKeep(scan, synced);
             if (keep >= last.firstIndex() || segments.size() == 1) break;
+            requireReadableFrom(0, scan);
             dropped.add(segments.removeLast());
         }
         syncedThrough = synced;
@@ -56,6 +57,13 @@ final class TailRecovery {
         RecordHeader header = keep == 0 ? null : lastHeader();
         tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();
         endOffset = header == null ? 0 : table.entry(keep) + header.recordBytes();
+        requireReadableFrom(endOffset, scan);
+    }
+
+    /** What is cut off is set aside first. Bytes that the disk may yet give back cannot be, so they are never cut. */
+    private void requireReadableFrom(long offset, SegmentScan scan) throws DyingDiskException {
+        if (scan.badSectors().higher(offset - BadSectors.BYTES) != null)
+            throw new DyingDiskException("The end of " + scan.table().segment().file(directory) + " cannot be read");
     }
 
     boolean losesSyncedEntries() {

@@ -24,6 +24,7 @@ final class MemoryChannel extends FileChannel {
         if (!isOpen()) throw new ClosedChannelException();
         if (offset >= file.cached.length) return -1;
         int length = Math.min(target.remaining(), file.cached.length - (int) offset);
+        file.beforeRead((int) offset, length);
         target.put(file.cached, (int) offset, length);
         disk.countRead(length);
         return length;

@@ -100,6 +100,20 @@ public final class MemoryDisk {
         if (changed == null) syncFolder(folderOf(file.toString()));
     }
 
+    /** Its 4 KiB can no longer be read, until they are all written at once. */
+    public void spoilSectorAt(Path file, int offset) {
+        Objects.requireNonNull(names.get(file.toString())).spoilPageAt(offset);
+    }
+
+    public boolean hasBadSectors(Path file) {
+        return Objects.requireNonNull(names.get(file.toString())).hasBadPages();
+    }
+
+    /** As when it was only a cable. */
+    public void mendSectors() {
+        names.values().forEach(MemoryFile::mendPages);
+    }
+
     public List<Path> filesIn(Path folder) {
         return names.keySet().stream()
                 .filter(name -> folderOf(name).equals(folder.toString()))
@@ -160,9 +174,10 @@ public final class MemoryDisk {
     int write(MemoryFile file, int offset, ByteBuffer source) throws IOException {
         step();
         if (full) throw noSpace();
-        int length = random.nextInt(10) == 0 || nextWriteFindsNoSpace
+        int length = (random.nextInt(10) == 0 && !file.hasBadPages()) || nextWriteFindsNoSpace
                 ? 1 + random.nextInt(source.remaining())
                 : source.remaining();
+        file.beforeWrite(offset, length);
         file.write(offset, source, length);
         if (!nextWriteFindsNoSpace) return length;
         nextWriteFindsNoSpace = false;

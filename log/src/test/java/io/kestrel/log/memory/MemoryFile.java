@@ -1,5 +1,6 @@
 package io.kestrel.log.memory;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +10,9 @@ import java.util.random.RandomGenerator;
 final class MemoryFile {
     private static final int SECTOR_BYTES = 512;
 
+    private static final int PAGE_BYTES = 4096;
+
+    private final BitSet badPages = new BitSet();
     byte[] cached = new byte[0];
     private byte[] stored = new byte[0];
     private final BitSet dirty = new BitSet();
@@ -22,7 +26,34 @@ final class MemoryFile {
         dirty.set(offset, offset + length);
     }
 
+    void spoilPageAt(int offset) {
+        badPages.set(offset / PAGE_BYTES);
+    }
+
+    boolean hasBadPages() {
+        return !badPages.isEmpty();
+    }
+
+    void mendPages() {
+        badPages.clear();
+    }
+
+    void beforeRead(int offset, int length) throws IOException {
+        int bad = badPages.nextSetBit(offset / PAGE_BYTES);
+        if (bad >= 0 && bad * PAGE_BYTES < offset + length) throw new IOException("Input/output error");
+    }
+
+    /** A page that is written whole is sound again. To write a part, it must be read. */
+    void beforeWrite(int offset, int length) throws IOException {
+        for (int page : badPages.stream().toArray()) {
+            int start = page * PAGE_BYTES;
+            if (offset <= start && offset + length >= Math.min(start + PAGE_BYTES, cached.length)) badPages.clear(page);
+        }
+        beforeRead(offset, length);
+    }
+
     void truncate(int size) {
+        badPages.clear(Math.ceilDiv(size, PAGE_BYTES), Integer.MAX_VALUE);
         if (size < cached.length) cached = Arrays.copyOf(cached, size);
     }
 

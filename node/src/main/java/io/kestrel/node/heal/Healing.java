@@ -5,6 +5,7 @@ import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.DamagedLogException;
+import io.kestrel.log.DyingDiskException;
 import io.kestrel.log.Fingerprint;
 import io.kestrel.log.LogOptions;
 import io.kestrel.log.SegmentLog;
@@ -176,7 +177,7 @@ public final class Healing implements AutoCloseable {
         } catch (CancellationException stopped) {
             throw Unavailable.stopping();
         } catch (UncheckedIOException failure) {
-            stopIfASyncFailed(failure);
+            stopIfTheDiskHasFailed(failure);
             throw failure;
         }
     }
@@ -188,7 +189,7 @@ public final class Healing implements AutoCloseable {
         } catch (CancellationException stopped) {
             return Loop.UNTIL_SIGNALLED;
         } catch (UncheckedIOException failure) {
-            stopIfASyncFailed(failure);
+            stopIfTheDiskHasFailed(failure);
             incidents.report(
                     "The scrubber cannot read or mend a file. Check this node's disk, and replace it if this goes on: "
                             + failure.getCause());
@@ -196,8 +197,9 @@ public final class Healing implements AutoCloseable {
         return pace.rest().toNanos();
     }
 
-    private void stopIfASyncFailed(UncheckedIOException failure) {
-        if (failure.getCause() instanceof SyncFailedException) config.onFatal().accept(failure);
+    private void stopIfTheDiskHasFailed(UncheckedIOException failure) {
+        if (failure.getCause() instanceof SyncFailedException || failure.getCause() instanceof DyingDiskException)
+            config.onFatal().accept(failure);
     }
 
     /** Before consensus has started, nothing may be given up. */

@@ -36,6 +36,7 @@ final class Scrubber {
     /** One pass over everything. Returns what it found wrong. */
     List<String> pass(Throttle throttle) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
+        log.repair().mendSeals().ifPresent(found::add);
         found.forEach(incidents::report);
         long lastIndex = log.lastIndex();
         // A pass over terabytes takes days. Starting anywhere, a node that restarts more often still covers it all.
