@@ -12,6 +12,7 @@
   <!-- Each module may depend only on those above it. -->
   <modules>
     <module>model</module>
+    <module>disks</module>
     <module>protocol</module>
     <module>sequencer</module>
     <module>log</module>
@@ -49,6 +50,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-sequencer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-disks</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -40,6 +40,10 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-disks</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

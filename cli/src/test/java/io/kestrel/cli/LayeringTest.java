@@ -34,6 +34,7 @@ class LayeringTest {
             "gateway",
             "client",
             "tickets",
+            "disks",
             "lab",
             "cli");
     private static final JavaClasses KESTREL = new ClassFileImporter()

@@ -3,6 +3,8 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.SickDisk.State;
+import io.kestrel.disks.FaultyDisk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,10 +22,11 @@ class SickDiskTest {
     @TempDir
     Path directory;
 
-    private TestCluster threeVoters() {
+    private TestCluster threeVoters() throws IOException {
         TestCluster cluster = new TestCluster(directory, 3);
         cluster.tuning = options -> options.withDiskStallLimit(Duration.ofMillis(700));
-        cluster.nodes.forEach(node -> node.disk = diskOf(node)::wrap);
+        for (TestNode node : cluster.nodes)
+            node.disk = new FaultyDisk(directory.resolve(node.id + "-undo"), diskOf(node), _ -> false)::wrap;
         return cluster.startAndFound();
     }
 
@@ -33,7 +36,7 @@ class SickDiskTest {
 
     @ParameterizedTest
     @EnumSource(names = {"STALLED", "FULL"})
-    void aLeaderHandsOverAndCatchesUpOnceItsDiskRecovers(State sickness) {
+    void aLeaderHandsOverAndCatchesUpOnceItsDiskRecovers(State sickness) throws IOException {
         try (var cluster = threeVoters()) {
             TestNode sick = cluster.leader();
 
@@ -53,7 +56,7 @@ class SickDiskTest {
     }
 
     @Test
-    void anAppliedEntryIsNotDurableWhileTheDiskHoldsAStaleOneOfTheSameIndex() {
+    void anAppliedEntryIsNotDurableWhileTheDiskHoldsAStaleOneOfTheSameIndex() throws IOException {
         try (var cluster = threeVoters()) {
             cluster.commit("a");
             cluster.assertAllHold("a");
@@ -75,7 +78,7 @@ class SickDiskTest {
     }
 
     @Test
-    void nothingCommitsWhileAMajorityOfDisksIsFull() {
+    void nothingCommitsWhileAMajorityOfDisksIsFull() throws IOException {
         try (var cluster = threeVoters()) {
             TestNode leader = cluster.leader();
             cluster.others(leader).forEach(follower -> diskOf(follower).state = State.FULL);
@@ -91,7 +94,7 @@ class SickDiskTest {
     }
 
     @Test
-    void aFailedSyncIsFatalToThatNodeAlone() {
+    void aFailedSyncIsFatalToThatNodeAlone() throws IOException {
         try (var cluster = threeVoters()) {
             TestNode leader = cluster.leader();
 

@@ -32,7 +32,7 @@ final class ScriptedNode implements AutoCloseable {
 
     final KestrelNode node;
     final ScriptedConsensus consensus;
-    private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
     ScriptedNode(Path folder) {
         this(folder, NodeSize.tiny());

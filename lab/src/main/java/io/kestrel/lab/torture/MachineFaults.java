@@ -1,8 +1,8 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.disks.PowerCut;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
-import io.kestrel.lab.torture.disk.PowerCut;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Controls;

@@ -30,9 +30,9 @@ public final class MemoryDisk {
 
     private record NameChange(String folder, Consumer<Map<String, MemoryFile>> change) {}
 
-    final Set<String> folders = new HashSet<>(List.of(""));
+    final Set<String> folders = new HashSet<>(List.of("/"));
     private final RandomGenerator random;
-    private final MemoryFileSystem fileSystem = new MemoryFileSystem(this);
+    private final MemoryProvider provider = new MemoryProvider(this);
     private final NavigableMap<String, MemoryFile> names = new TreeMap<>();
     private final Map<String, MemoryFile> storedNames = new TreeMap<>();
     private final List<NameChange> unsyncedNames = new ArrayList<>();
@@ -50,7 +50,7 @@ public final class MemoryDisk {
     }
 
     public Path path(String name) {
-        return fileSystem.getPath(name);
+        return provider.wrap(Path.of(name));
     }
 
     public void crashAfter(long changes) {
@@ -137,8 +137,8 @@ public final class MemoryDisk {
         openFiles += change;
     }
 
-    long usableSpace() {
-        return full ? 0 : Long.MAX_VALUE;
+    boolean isFull() {
+        return full;
     }
 
     boolean exists(String name) {

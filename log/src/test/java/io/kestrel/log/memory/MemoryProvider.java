@@ -1,19 +1,19 @@
 package io.kestrel.log.memory;
 
+import io.kestrel.disks.StandInDisk;
 import java.io.IOException;
-import java.net.URI;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.*;
 import java.nio.file.Path;
 import java.nio.file.attribute.*;
-import java.nio.file.spi.FileSystemProvider;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 
 /** The file operations that the log uses, on a {@link MemoryDisk}. */
-final class MemoryProvider extends FileSystemProvider {
+final class MemoryProvider extends StandInDisk {
+    private static final FileStore VOLUME = anyRealVolume();
+
     private final MemoryDisk disk;
 
     MemoryProvider(MemoryDisk disk) {
@@ -27,22 +27,8 @@ final class MemoryProvider extends FileSystemProvider {
     }
 
     @Override
-    public SeekableByteChannel newByteChannel(
-            Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes) throws IOException {
-        return newFileChannel(path, options, attributes);
-    }
-
-    @Override
     public DirectoryStream<Path> newDirectoryStream(Path folder, DirectoryStream.Filter<? super Path> filter) {
-        return new DirectoryStream<>() {
-            @Override
-            public Iterator<Path> iterator() {
-                return disk.filesIn(folder).iterator();
-            }
-
-            @Override
-            public void close() {}
-        };
+        return listing(disk.filesIn(folder));
     }
 
     @Override
@@ -67,7 +53,7 @@ final class MemoryProvider extends FileSystemProvider {
 
     @Override
     public FileStore getFileStore(Path path) {
-        return new MemoryStore(disk);
+        return withoutRoomWhile(disk::isFull, VOLUME);
     }
 
     /** Used only to ask whether a folder exists, which any real folder's attributes can answer. */
@@ -78,28 +64,16 @@ final class MemoryProvider extends FileSystemProvider {
         return Files.readAttributes(Path.of("."), type);
     }
 
-    @Override
-    public String getScheme() {
-        return "memory";
+    private static FileStore anyRealVolume() {
+        try {
+            return Files.getFileStore(Path.of("."));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
     public void checkAccess(Path path, AccessMode... modes) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public FileSystem newFileSystem(URI uri, Map<String, ?> environment) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public FileSystem getFileSystem(URI uri) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Path getPath(URI uri) {
         throw new UnsupportedOperationException();
     }
 

@@ -1,9 +1,9 @@
 package io.kestrel.lab.torture.machine;
 
 import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.disks.DiskHealth;
+import io.kestrel.disks.FaultyDisk;
 import io.kestrel.index.IndexOptions;
-import io.kestrel.lab.torture.disk.DiskHealth;
-import io.kestrel.lab.torture.disk.FaultyDisk;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import io.kestrel.log.LogOptions;
 import io.kestrel.node.NodeConfig;

@@ -1,12 +1,12 @@
 package io.kestrel.lab.torture.machine;
 
+import io.kestrel.disks.PowerCut;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.lab.cluster.NodeSpec;
-import io.kestrel.lab.torture.disk.PowerCut;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import java.io.IOException;

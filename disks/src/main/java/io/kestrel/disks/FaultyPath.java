@@ -1,4 +1,4 @@
-package io.kestrel.lab.torture.disk;
+package io.kestrel.disks;
 
 import java.io.IOException;
 import java.net.URI;
@@ -10,7 +10,7 @@ import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import org.jspecify.annotations.Nullable;
 
-/** A real path whose I/O goes through a {@link FaultyDisk}. It prints as the real one, which native code relies on. */
+/** A real path whose I/O goes through a {@link StandInDisk}. It prints as the real one, which native code relies on. */
 record FaultyPath(FaultyFileSystem fileSystem, Path real) implements Path {
     static Path unwrap(Path path) {
         return path instanceof FaultyPath faulty ? faulty.real : path;

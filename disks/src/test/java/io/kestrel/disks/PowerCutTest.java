@@ -1,4 +1,4 @@
-package io.kestrel.lab.torture.disk;
+package io.kestrel.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

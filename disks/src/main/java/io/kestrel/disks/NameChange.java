@@ -1,4 +1,4 @@
-package io.kestrel.lab.torture.disk;
+package io.kestrel.disks;
 
 import java.io.IOException;
 import java.nio.file.Files;

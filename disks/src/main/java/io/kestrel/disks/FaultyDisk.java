@@ -1,14 +1,11 @@
-package io.kestrel.lab.torture.disk;
+package io.kestrel.disks;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.channels.FileChannel;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessMode;
 import java.nio.file.CopyOption;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
-import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -23,7 +20,6 @@ import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,9 +30,8 @@ import java.util.function.Predicate;
  * PowerCut}. It is as strict as POSIX allows: a file's new name is durable only once its directory is synced. Only
  * the making, moving and removing of directories count as durable at once.
  */
-public final class FaultyDisk extends FileSystemProvider {
+public final class FaultyDisk extends StandInDisk {
     private final FileSystemProvider real = FileSystems.getDefault().provider();
-    private final FaultyFileSystem fileSystem = new FaultyFileSystem(this);
     private final DiskHealth health;
     private final Unsynced unsynced;
     private final Predicate<Path> syncedNatively;
@@ -46,11 +41,6 @@ public final class FaultyDisk extends FileSystemProvider {
         this.health = health;
         this.unsynced = new Unsynced(undoFolder);
         this.syncedNatively = syncedNatively;
-    }
-
-    /** The same place as {@code realPath}, reached through this disk. */
-    public Path wrap(Path realPath) {
-        return new FaultyPath(fileSystem, realPath);
     }
 
     @Override
@@ -72,12 +62,6 @@ public final class FaultyDisk extends FileSystemProvider {
                 real.newFileChannel(file, plain, attributes), file, health, unsynced, writable, syncs);
         if (truncates) channel.truncate(0);
         return appends ? channel.position(channel.size()) : channel;
-    }
-
-    @Override
-    public SeekableByteChannel newByteChannel(
-            Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes) throws IOException {
-        return newFileChannel(path, options, attributes);
     }
 
     @Override
@@ -118,20 +102,12 @@ public final class FaultyDisk extends FileSystemProvider {
         try (var all = real.newDirectoryStream(FaultyPath.unwrap(directory), entry -> filter.accept(wrap(entry)))) {
             all.forEach(entry -> entries.add(wrap(entry)));
         }
-        return new DirectoryStream<>() {
-            @Override
-            public Iterator<Path> iterator() {
-                return entries.iterator();
-            }
-
-            @Override
-            public void close() {}
-        };
+        return listing(entries);
     }
 
     @Override
     public FileStore getFileStore(Path path) throws IOException {
-        return new FaultyFileStore(real.getFileStore(FaultyPath.unwrap(path)), health);
+        return withoutRoomWhile(health::isFull, real.getFileStore(FaultyPath.unwrap(path)));
     }
 
     @Override
@@ -168,26 +144,6 @@ public final class FaultyDisk extends FileSystemProvider {
     @Override
     public void setAttribute(Path path, String attribute, Object value, LinkOption... options) throws IOException {
         real.setAttribute(FaultyPath.unwrap(path), attribute, value, options);
-    }
-
-    @Override
-    public String getScheme() {
-        return "faulty";
-    }
-
-    @Override
-    public FileSystem newFileSystem(URI uri, Map<String, ?> environment) {
-        throw new UnsupportedOperationException("use wrap");
-    }
-
-    @Override
-    public FileSystem getFileSystem(URI uri) {
-        return fileSystem;
-    }
-
-    @Override
-    public Path getPath(URI uri) {
-        return wrap(real.getPath(uri));
     }
 
     private void beforeChanging(Path... names) throws IOException {

@@ -1,4 +1,4 @@
-package io.kestrel.lab.torture.disk;
+package io.kestrel.disks;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,7 +42,7 @@ final class FaultyChannel extends FileChannel {
 
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
-        health.beforeWrite(position + source.remaining() > real.size());
+        health.beforeWritingBytes(position + source.remaining() > real.size());
         Unsynced.Writes file = writes();
         int written;
         synchronized (file) {
@@ -116,6 +116,7 @@ final class FaultyChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
+        health.beforeRead(path, position);
         return real.read(target, position);
     }
 

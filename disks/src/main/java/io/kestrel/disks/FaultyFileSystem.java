@@ -1,4 +1,4 @@
-package io.kestrel.lab.torture.disk;
+package io.kestrel.disks;
 
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
@@ -11,12 +11,12 @@ import java.nio.file.spi.FileSystemProvider;
 import java.util.List;
 import java.util.Set;
 
-/** Leads from a {@link FaultyPath} to its {@link FaultyDisk}, and is otherwise the default file system. */
+/** Leads from a {@link FaultyPath} to its {@link StandInDisk}, and is otherwise the default file system. */
 final class FaultyFileSystem extends FileSystem {
     private final FileSystem real = FileSystems.getDefault();
-    private final FaultyDisk disk;
+    private final StandInDisk disk;
 
-    FaultyFileSystem(FaultyDisk disk) {
+    FaultyFileSystem(StandInDisk disk) {
         this.disk = disk;
     }
 

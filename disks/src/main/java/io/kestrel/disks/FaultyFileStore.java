@@ -1,23 +1,24 @@
-package io.kestrel.lab.torture.disk;
+package io.kestrel.disks;
 
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.attribute.FileAttributeView;
 import java.nio.file.attribute.FileStoreAttributeView;
+import java.util.function.BooleanSupplier;
 
 /** The real volume, except that it has no space while the disk is full. */
 final class FaultyFileStore extends FileStore {
     private final FileStore real;
-    private final DiskHealth health;
+    private final BooleanSupplier full;
 
-    FaultyFileStore(FileStore real, DiskHealth health) {
+    FaultyFileStore(FileStore real, BooleanSupplier full) {
         this.real = real;
-        this.health = health;
+        this.full = full;
     }
 
     @Override
     public long getUsableSpace() throws IOException {
-        return health.isFull() ? 0 : real.getUsableSpace();
+        return full.getAsBoolean() ? 0 : real.getUsableSpace();
     }
 
     @Override
