@@ -13,13 +13,20 @@ final class CatchUpPace {
     private static final double TOLERATED_NANOS = 500_000;
     private static final double SLOWER = 0.8;
     private static final double FASTER = 1.15;
+    /** With this, the pace is found in half a second, as long as commits have not once minded it. */
+    private static final double FASTER_AT_FIRST = 1.5;
+
     private static final double LEAST_MULTIPLE_OF_GROWTH = 2;
     private static final double LEAST_BYTES_PER_SECOND = 8 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 64 << 20;
+    /** After this long with nobody behind, what was learnt of the pace is forgotten. */
+    private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** The weight of the newest interval in the averages. */
     private static final double WEIGHT = 0.1;
 
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
+    private boolean hasSlowedCommits;
+    private long lastFedNanos;
     private double usualRoundTripNanos = Double.NaN;
     private double growthBytesPerSecond;
     private long nextReleaseNanos;
@@ -33,6 +40,7 @@ final class CatchUpPace {
     CatchUpPace(long nowNanos) {
         intervalStartNanos = nowNanos;
         nextReleaseNanos = nowNanos;
+        lastFedNanos = nowNanos;
     }
 
     /** A follower has acknowledged entries that were waiting to commit. */
@@ -46,6 +54,11 @@ final class CatchUpPace {
     /** A follower has acknowledged old entries. Returns how long to wait before it is sent more. */
     synchronized long onCatchingUp(long nowNanos, int bytes) {
         review(nowNanos);
+        if (nowNanos - lastFedNanos > FORGET_NANOS) {
+            bytesPerSecond = FIRST_BYTES_PER_SECOND;
+            hasSlowedCommits = false;
+        }
+        lastFedNanos = nowNanos;
         fedBytes += bytes;
         // Time that went unused is saved up only briefly, or it would come out as a burst.
         long earliest = nowNanos - INTERVAL_NANOS / 20;
@@ -75,9 +88,15 @@ final class CatchUpPace {
 
     private double nextPace(double reached) {
         double least = Math.max(LEAST_BYTES_PER_SECOND, LEAST_MULTIPLE_OF_GROWTH * growthBytesPerSecond);
+        if (commits > 0 && commitsAreSlow()) {
+            // A trickle is not the cause, as when the follower has only just started.
+            hasSlowedCommits |= reached > bytesPerSecond / 2;
+            return Math.max(least, bytesPerSecond * SLOWER);
+        }
         // With no commits there is nothing to yield to, and they may be waiting for this very follower.
-        double factor = commits == 0 ? 2 : commitsAreSlow() ? SLOWER : FASTER;
-        return Math.max(least, Math.min(bytesPerSecond * factor, 2 * reached));
+        double factor = commits == 0 ? 2 : hasSlowedCommits ? FASTER : FASTER_AT_FIRST;
+        // A pace that is not used proves nothing: it neither grows, nor is lost because the follower was slow a moment.
+        return Math.max(Math.max(least, bytesPerSecond), Math.min(bytesPerSecond * factor, 2 * reached));
     }
 
     private boolean commitsAreSlow() {

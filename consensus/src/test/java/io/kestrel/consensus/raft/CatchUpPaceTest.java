@@ -42,6 +42,17 @@ class CatchUpPaceTest {
         assertThat(feedAgainst(_ -> Double.NaN)).isGreaterThan(1e9);
     }
 
+    @Test
+    void aFollowerThatIsSlowWhileItStartsIsNotHeldBackAfterwards() {
+        commitCalmly();
+        for (int milli = 0; milli < 1_000; milli++) {
+            commit(1);
+            if (milli % 50 == 0) pace.onCatchingUp(now, MESSAGE_BYTES);
+        }
+
+        assertThat(feedAgainst(_ -> 1, 2)).isGreaterThan(1e9);
+    }
+
     private void commitCalmly() {
         for (int i = 0; i < 5_000; i++) commit(1);
     }
@@ -52,18 +63,22 @@ class CatchUpPaceTest {
             pace.onCommitting(now, now - (long) (roundTripMillis * MILLI), (int) (GROWTH / 1000));
     }
 
-    /** Returns the bytes fed in the last of five seconds, to a follower that could take 2 GB in each. */
     private double feedAgainst(DoubleUnaryOperator roundTripMillisAtPace) {
+        return feedAgainst(roundTripMillisAtPace, 5);
+    }
+
+    /** Returns the bytes fed in the last second, to a follower that could take 2 GB in each. */
+    private double feedAgainst(DoubleUnaryOperator roundTripMillisAtPace, int seconds) {
         double recentPace = 0;
         long releasedNanos = now;
         long lastSecond = 0;
-        for (int milli = 0; milli < 5_000; milli++) {
+        for (int milli = 0; milli < 1_000 * seconds; milli++) {
             commit(roundTripMillisAtPace.applyAsDouble(recentPace));
             long fed = 0;
             for (; releasedNanos <= now && fed < 2e6; fed += MESSAGE_BYTES)
                 releasedNanos = now + pace.onCatchingUp(now, MESSAGE_BYTES);
             recentPace += (fed * 1000 - recentPace) / 20;
-            if (milli >= 4_000) lastSecond += fed;
+            if (milli >= 1_000 * (seconds - 1)) lastSecond += fed;
         }
         return (double) lastSecond;
     }
