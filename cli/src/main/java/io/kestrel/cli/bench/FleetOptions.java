@@ -21,6 +21,9 @@ final class FleetOptions {
                     "The machines. Run 'bench fleet' on the first, and 'bench fleet-host' with the same options and --seed on each other. Default: this one alone.")
     List<String> hosts = List.of("127.0.0.1");
 
+    @Option(names = "--voters", paramLabel = "3|5", description = "Default: ${DEFAULT-VALUE}.")
+    int voters = 5;
+
     @Option(
             names = "--voter-hosts",
             paramLabel = "N",
@@ -52,14 +55,17 @@ final class FleetOptions {
                     "Give --nodes, the number of processes in all: " + FleetPlan.LEAST_NODES + " or more.");
         if (!options.connect().isEmpty())
             throw CommandFailure.invalid("This scenario needs a cluster of its own. Leave out --connect.");
-        if (voterHosts < 1 || voterHosts > Math.min(hosts.size(), FleetPlan.VOTERS))
-            throw CommandFailure.invalid("--voter-hosts must be from 1 to 5, and no more than there are --hosts.");
-        int serverCount = Objects.requireNonNullElse(servers, options.nodes() * 2 / 5);
-        if (serverCount < 1 || serverCount > options.nodes() - FleetPlan.VOTERS - 1)
+        if (voters != 3 && voters != 5) throw CommandFailure.invalid("--voters must be 3 or 5.");
+        if (voterHosts < 1 || voterHosts > Math.min(hosts.size(), voters))
             throw CommandFailure.invalid(
-                    "--servers must be 1 or more, and leave room for 5 voters and a read replica.");
+                    "--voter-hosts must be 1 or more, and no more than there are voters or --hosts.");
+        int serverCount = Objects.requireNonNullElse(servers, options.nodes() * 2 / 5);
+        if (serverCount < 1 || serverCount > options.nodes() - voters - 1)
+            throw CommandFailure.invalid(
+                    "--servers must be 1 or more, and leave room for the voters and a read replica.");
         return new FleetPlan(
                 options.nodes(),
+                voters,
                 serverCount,
                 List.copyOf(hosts),
                 voterHosts,

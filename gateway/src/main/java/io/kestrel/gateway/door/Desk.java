@@ -53,7 +53,7 @@ public final class Desk {
         this.arriving = new Budget(bytesInFlight);
         this.backlog = new Budget(bytesInFlight / 2);
         this.bytes = new Budget(bytesInFlight);
-        this.calls = new Budget(Math.max(16_384, bytesInFlight / BYTES_PER_CALL));
+        this.calls = new Budget(Math.max(4096, bytesInFlight / BYTES_PER_CALL));
         this.pages = new PagePool(bytesInFlight);
         this.streams = new Budget(Math.max(64, bytesInFlight / BYTES_PER_STREAM));
     }

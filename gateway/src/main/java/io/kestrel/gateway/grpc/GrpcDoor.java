@@ -19,9 +19,12 @@ import io.kestrel.gateway.door.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Administration;
+import io.kestrel.node.Heap;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.RecvByteBufAllocator;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -81,6 +84,7 @@ public final class GrpcDoor implements AutoCloseable {
                         .sslContext(tls == null ? null : tls.grpc())
                         .withOption(ChannelOption.SO_REUSEADDR, true)
                         .withOption(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
+                        .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, readBuffers())
                         .directExecutor()
                         .flowControlWindow(WINDOW_BYTES)
                         .maxInboundMessageSize(CallErrors.MAX_MESSAGE_BYTES)
@@ -105,6 +109,11 @@ public final class GrpcDoor implements AutoCloseable {
                         .addServices(services)
                         .build()
                         .start()));
+    }
+
+    /** A message that is not yet whole keeps the entire buffer that it came in, and each connection may have one. */
+    private static RecvByteBufAllocator readBuffers() {
+        return new AdaptiveRecvByteBufAllocator(64, 2 << 10, Heap.PAGE_BYTES / 32);
     }
 
     public InetSocketAddress address() {

@@ -84,9 +84,10 @@ public final class JvmFlags {
                 "-XX:ActiveProcessorCount=2",
                 // Otherwise each thread keeps a native buffer as large as the largest batch that it has read.
                 "-Djdk.nio.maxCachedBufferSize=131072",
-                // Netty would otherwise take memory 4 MiB at a time for each of its threads.
-                "-Dio.netty.allocator.maxOrder=5",
-                "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=5"));
+                // Netty's pools would keep what they needed in the worst moment, and several times as much.
+                "-Dio.netty.allocator.type=unpooled",
+                // The client has a pool of its own, which would take 4 MiB at a time for each thread.
+                "-Dio.netty.allocator.maxOrder=5"));
         return List.copyOf(flags);
     }
 

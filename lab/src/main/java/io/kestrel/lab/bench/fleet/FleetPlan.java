@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * Which process runs where, and what they all go through.
  *
- * @param nodes processes in all: five voters, the application servers, and read replicas for the rest
+ * @param nodes processes in all: the voters, the application servers, and read replicas for the rest
  * @param hosts the machines' names; the first reports
  * @param voterHosts how many of the first machines carry voters and, if there are others, nothing else
  * @param basePort the machines meet at this port on the first, and nodes take three each after it
@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  */
 public record FleetPlan(
         int nodes,
+        int voters,
         int servers,
         List<String> hosts,
         int voterHosts,
@@ -29,7 +30,6 @@ public record FleetPlan(
         int seconds,
         long seed,
         String nodeMain) {
-    public static final int VOTERS = 5;
     public static final int LEAST_NODES = 12;
     public static final double USUAL_RATE = 2_000;
     static final int FEW_REPLICAS = 10;
@@ -45,7 +45,7 @@ public record FleetPlan(
     }
 
     int replicas() {
-        return nodes - VOTERS - servers;
+        return nodes - voters - servers;
     }
 
     /** The yardstick comes last, when every process is warmest, so that warming up cannot flatter the fleet. */
@@ -87,9 +87,9 @@ public record FleetPlan(
 
     /** Nodes count from 0: the voters, then the read replicas. */
     int hostOfNode(int node) {
-        if (node < VOTERS) return node % voterHosts;
+        if (node < voters) return node % voterHosts;
         int first = Math.min(voterHosts + serverHosts(), hosts.size() - 1);
-        return first + (node - VOTERS) % (hosts.size() - first);
+        return first + (node - voters) % (hosts.size() - first);
     }
 
     int hostOfServer(int server) {
@@ -98,7 +98,7 @@ public record FleetPlan(
 
     /** How many read replicas fail on the machines before {@code host}. Those on all make a tenth of the nodes. */
     int victimsBefore(int host) {
-        long replicasBefore = IntStream.range(VOTERS, VOTERS + replicas())
+        long replicasBefore = IntStream.range(voters, voters + replicas())
                 .filter(node -> hostOfNode(node) < host)
                 .count();
         return (int) (replicasBefore * Math.min(replicas(), Math.max(2, nodes / 10)) / replicas());
@@ -106,7 +106,7 @@ public record FleetPlan(
 
     List<String> jvmFlagsOn(int host) {
         if (!large) return JvmFlags.small();
-        long sharing = IntStream.range(0, VOTERS + replicas())
+        long sharing = IntStream.range(0, voters + replicas())
                         .filter(node -> hostOfNode(node) == host)
                         .count()
                 + IntStream.range(0, servers)
@@ -115,8 +115,9 @@ public record FleetPlan(
         return JvmFlags.forSpeed((int) sharing);
     }
 
-    /** An application server costs about half as much as a read replica. */
+    /** At the usual rate a server costs a sixth of a read replica. At the full one, the servers together need many cores. */
     private int serverHosts() {
-        return Math.max(1, (hosts.size() - voterHosts + 1) / 3);
+        int others = hosts.size() - voterHosts;
+        return Math.max(1, large ? (others + 1) / 3 : (others + 3) / 6);
     }
 }

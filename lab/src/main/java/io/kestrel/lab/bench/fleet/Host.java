@@ -56,7 +56,7 @@ public final class Host implements AutoCloseable {
                 .runtime(runtime)
                 .timeout(PATIENCE)
                 .build();
-        for (int node = 0; node < FleetPlan.VOTERS + plan.replicas(); node++) {
+        for (int node = 0; node < plan.voters() + plan.replicas(); node++) {
             if (plan.hostOfNode(node) == number) nodes.put(node, layout.node(node));
         }
     }
@@ -92,7 +92,7 @@ public final class Host implements AutoCloseable {
         Havoc.Outcome outcome = Havoc.Outcome.NONE;
         List<HostFindings.Use> uses;
         long start = freshHead();
-        try (var probe = new LagProbe(runtime, layout.voterAddresses().get(number % FleetPlan.VOTERS), replicas())) {
+        try (var probe = new LagProbe(runtime, layout.voterAddresses().get(number % plan.voters()), replicas())) {
             probe.warmUp();
             meeting.waitForAll();
             // News of who has come and gone needs a moment to reach the voters, where clients ask.
@@ -165,7 +165,7 @@ public final class Host implements AutoCloseable {
 
     private void resize(int replicas) {
         nodes.forEach((index, node) -> {
-            if (index < FleetPlan.VOTERS + replicas) node.start();
+            if (index < plan.voters() + replicas) node.start();
             else node.kill();
         });
     }

@@ -25,18 +25,18 @@ final class Layout {
             throw new ClusterException("This scenario cannot run with TLS and tokens. Leave out --secure.");
         this.options = options;
         this.folder = folder;
-        for (int i = 0; i < 3 * (FleetPlan.VOTERS + plan.replicas()); i++)
+        for (int i = 0; i < 3 * (plan.voters() + plan.replicas()); i++)
             ports.add(plan.hosts().size() == 1 ? FreePorts.claim() : plan.basePort() + 1 + i);
     }
 
     List<String> voterAddresses() {
-        return IntStream.range(0, FleetPlan.VOTERS)
+        return IntStream.range(0, plan.voters())
                 .mapToObj(node -> address(node, 0))
                 .toList();
     }
 
     List<NodeHttp> voterDoors() {
-        return IntStream.range(0, FleetPlan.VOTERS)
+        return IntStream.range(0, plan.voters())
                 .mapToObj(node -> new NodeHttp(address(node, 1)))
                 .toList();
     }
@@ -56,7 +56,7 @@ final class Layout {
                 plan.nodeMain(),
                 Stream.concat(Stream.of("--insecure"), options.nodeArguments().stream())
                         .toList());
-        String voters = IntStream.range(0, FleetPlan.VOTERS)
+        String voters = IntStream.range(0, plan.voters())
                 .mapToObj(voter -> id(voter) + "=" + address(voter, 2))
                 .collect(Collectors.joining(","));
         return new FleetNode(
@@ -75,8 +75,8 @@ final class Layout {
         ports.forEach(FreePorts::release);
     }
 
-    private static String id(int node) {
-        return (node < FleetPlan.VOTERS ? "n" : "r") + (node + 1);
+    private String id(int node) {
+        return (node < plan.voters() ? "n" : "r") + (node + 1);
     }
 
     private String address(int node, int door) {

@@ -40,6 +40,22 @@ record StageResult(Stage stage, List<HostFindings> hosts, double leaderBytesPerS
         return lag;
     }
 
+    /** Tells a machine that was starved, with the replicas below its own, from a fleet that lags. */
+    private Map<String, Double> replicaLagP99ByMachine() {
+        double[] p99s = hosts.stream()
+                .filter(host -> host.uses().stream().anyMatch(use -> use.kind().equals("replica")))
+                .mapToDouble(host -> {
+                    var lag = new Waits();
+                    lag.add(host.lag());
+                    return lag.p99Ms();
+                })
+                .sorted()
+                .toArray();
+        return p99s.length < 2
+                ? Map.of()
+                : new TreeMap<>(Map.of("median", p99s[p99s.length / 2], "worst", p99s[p99s.length - 1]));
+    }
+
     double committedPerSecond() {
         return servers().mapToDouble(ServerProcess.Findings::committedPerSecond).sum();
     }
@@ -68,7 +84,7 @@ record StageResult(Stage stage, List<HostFindings> hosts, double leaderBytesPerS
                 new ArrayList<>(new LogAudit(ledger, voters, new TicketRules(rules)).run(Duration.ZERO));
         List<HostFindings.Node> nodes = nodes().toList();
         HostFindings.Node voter = nodes.getFirst();
-        if (nodes.size() != FleetPlan.VOTERS + stage.replicas())
+        if (nodes.size() != voters.size() + stage.replicas())
             violations.add("only " + nodes.size() + " nodes were audited");
         for (HostFindings.Node node : nodes) {
             if (!node.hash().equals(voter.hash()) || !node.digest().equals(voter.digest()))
@@ -87,6 +103,7 @@ record StageResult(Stage stage, List<HostFindings> hosts, double leaderBytesPerS
         if (!stage.faults()) {
             figures.put("replicaLagP50Ms", replicaLag().percentileMs(50));
             figures.put("replicaLagP99Ms", replicaLag().p99Ms());
+            figures.put("replicaLagP99MsByMachine", replicaLagP99ByMachine());
             figures.put("leaderMBPerSecond", leaderBytesPerSecond / 1e6);
         }
         figures.put(

@@ -1,0 +1,92 @@
+package io.kestrel.cli.process;
+
+import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.FreePorts;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.lab.net.FaultyNetwork;
+import io.kestrel.lab.net.Link;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.TreeStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** A parent that answers promptly but hears nothing new. Silence cannot find that one. */
+class LaggingParentTest extends RealProcessTest {
+    private final FaultyNetwork network = closedAfterwards(new FaultyNetwork());
+
+    @Test
+    void aReplicaLeavesAFollowerThatIsCutOffFromTheOtherVoters() {
+        startBehindProxies(options(3).replicas(1));
+        LocalNode replica = cluster.replicas().getFirst();
+        await("a follower as its parent", () -> cluster.followers().stream().anyMatch(node -> feeds(node, replica)));
+        LocalNode parent = cluster.node(Objects.requireNonNull(place(replica).parent()));
+        Subscriber subscriber = subscribeAt(replica);
+        Buyers buyers = startBuyers();
+
+        FaultyNetwork.Trouble cut = cut(parent, cluster.voters());
+        await("another parent", () -> cluster.allBut(parent).stream().anyMatch(node -> feeds(node, replica)));
+        buyers.awaitMoreSales();
+        cut.mend();
+
+        subscriber.awaitExactly(audit(buyers));
+    }
+
+    @Test
+    void aReplicaThatIsCutOffFromTheVoterIsFedByItsFormerChild() {
+        startBehindProxies(options(1).replicas(2));
+        LocalNode voter = cluster.leader();
+        boolean inOrder = feeds(voter, cluster.replicas().getFirst());
+        List<LocalNode> chain =
+                inOrder ? cluster.replicas() : cluster.replicas().reversed();
+        LocalNode top = chain.getFirst();
+        LocalNode child = chain.getLast();
+        Subscriber subscriber = subscribeAt(top);
+        Buyers buyers = startBuyers();
+
+        cut(top, List.of(voter));
+        await("the two to change places", () -> feeds(voter, child) && feeds(child, top));
+        buyers.awaitMoreSales();
+
+        subscriber.awaitExactly(audit(buyers));
+    }
+
+    private FaultyNetwork.Trouble cut(LocalNode node, List<LocalNode> from) {
+        int one = index(node.spec());
+        List<Integer> others = from.stream().map(other -> index(other.spec())).toList();
+        return network.disturb(
+                (a, b) -> (a == one && others.contains(b)) || (b == one && others.contains(a)), Link.CUT);
+    }
+
+    private Subscriber subscribeAt(LocalNode node) {
+        return closedAfterwards(new Subscriber(at(node).handle().subscribe(Query.ALL, Position.START)));
+    }
+
+    private static boolean feeds(LocalNode parent, LocalNode child) {
+        return parent.id().equals(place(child).parent());
+    }
+
+    private static TreeStatus place(LocalNode node) {
+        return TreeStatus.of(node.await("answering", _ -> true));
+    }
+
+    private void startBehindProxies(ClusterOptions options) {
+        start(options.customise(spec -> {
+            try {
+                return spec.withPeerHost(FaultyNetwork.hostOf(index(spec)))
+                        .withAdvertisedPeer(network.proxy(index(spec), FreePorts.claim(), NodeSpec.port(spec.peer())))
+                        .plusArguments("--fan-out", "1");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+    }
+
+    private static int index(NodeSpec spec) {
+        return spec.number() - 1;
+    }
+}
