@@ -58,12 +58,17 @@ final class ClusterRoute extends Route {
         this.shedsExcess = shedsExcess;
         this.members = new Members(this, seeds);
         this.history = history;
-        this.decider = new Decider(new WholeReads(this, true), loop::later, mostCalls);
+        this.decider = new Decider(new WholeReads(this, true), loop::later, loop.eventLoop, mostCalls);
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
     boolean refusesNewCalls() {
         return throttle.isOverloaded() && shedsExcess;
+    }
+
+    @Override
+    void onClosed() {
+        decider.close();
     }
 
     @Override

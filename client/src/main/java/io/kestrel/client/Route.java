@@ -58,6 +58,8 @@ abstract class Route {
         dispatch(call);
     }
 
+    void onClosed() {}
+
     /** The call is over, with or without an answer. */
     void ended(Call<?> call) {}
 
@@ -235,6 +237,7 @@ abstract class Route {
                 call.setBack(CLOSED);
                 giveUp(call);
             }
+            onClosed();
             List.copyOf(feeds).forEach(Feed::close);
             List.copyOf(nodes()).forEach(node -> node.close(CLOSED));
         });

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -110,7 +111,7 @@ class DecideTest {
                 .isEqualTo(LongStream.rangeClosed(1, 51)
                         .mapToObj(DecideTest::invoice)
                         .toList());
-        assertThat(client.stats()).isEqualTo(new ClientStats(2, 1, 0, 1, 1));
+        assertThat(client.stats()).as("two waves, and one lost attempt").isEqualTo(new ClientStats(3, 2, 0, 1, 1));
     }
 
     @Test
@@ -214,6 +215,27 @@ class DecideTest {
 
         cluster.log.add(Event.of("Returned"));
         assertThat(client.decide(use(hundred, 1))).isInstanceOf(Accepted.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCrowdBeginsWithASmallWaveAndIsAnsweredWhenItsClientCloses(boolean plain) {
+        Limit uses = Limit.atMost(1000, Query.ofTypes("Used"));
+        AtomicInteger members = new AtomicInteger();
+        CompletableFuture<Void> sent = new CompletableFuture<>();
+        cluster.onAppend = group -> {
+            members.addAndGet(group.members().size());
+            sent.complete(null);
+            return null;
+        };
+        KestrelClient own = cluster.connect(0);
+        var crowd = start(own, Collections.nCopies(500, use(plain ? uses.withPlainCondition() : uses, 1)));
+        sent.join();
+
+        own.close();
+
+        assertThat(crowd).map(CompletableFuture::join).allMatch(Failed.class::isInstance);
+        assertThat(members.get()).isLessThan(50);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 public final class Decider {
     private final Store store;
     private final Executor loop;
+    private final Rests rests;
     private final int mostPending;
     private final Map<Query, Lane> lanes = new HashMap<>();
     private final Map<Query, Gate> gates = new HashMap<>();
@@ -31,7 +33,8 @@ public final class Decider {
 
     private int pending;
 
-    public Decider(Store store, Executor loop, int mostPending) {
+    public Decider(Store store, Executor loop, ScheduledExecutorService timer, int mostPending) {
+        this.rests = new Rests(loop, timer);
         this.store = store;
         this.loop = loop;
         this.mostPending = mostPending;
@@ -50,10 +53,8 @@ public final class Decider {
             join(call, decision.exclusiveQueries());
             return;
         }
-        Gate gate = gates.computeIfAbsent(large.limit().taken(), Gate::new);
-        call.gate = gate;
-        gate.waiting.add(call);
-        open(gate);
+        gates.computeIfAbsent(large.limit().taken(), limited -> new Gate(limited, rests, this::passed))
+                .arrive(call);
     }
 
     /** Answers those whose deadline has passed while they were waiting for others. */
@@ -69,11 +70,14 @@ public final class Decider {
                 .forEach(call -> call.abandon("the deadline passed before the decision was settled"));
     }
 
-    private void open(Gate gate) {
-        for (Pending<?> call = gate.admit(); call != null; call = gate.admit()) {
-            call.needsFreshRead = gate.expectsNo();
-            join(call, gate.expectsNo() ? List.of(gate.limited) : call.decision.exclusiveQueries());
-        }
+    /** The client is closing, so that whatever waits should now fail quickly. */
+    public void close() {
+        rests.endAll();
+    }
+
+    private void passed(Gate gate, Pending<?> call) {
+        call.needsFreshRead = gate.expectsNo();
+        join(call, gate.expectsNo() ? List.of(gate.limited) : call.decision.exclusiveQueries());
     }
 
     private void join(Pending<?> call, List<Query> contested) {
@@ -84,7 +88,7 @@ public final class Decider {
             busy.join(call);
             return;
         }
-        Lane lane = new Lane(store, loop, contested, this);
+        Lane lane = new Lane(store, loop, rests, contested, this);
         for (Query query : contested) lanes.put(query, lane);
         lane.join(call);
     }
@@ -92,9 +96,7 @@ public final class Decider {
     /** The call has its outcome, and its lane has let go of it. */
     void left(Pending<?> call) {
         pending--;
-        if (call.gate == null) return;
-        call.gate.left(call);
-        open(call.gate);
+        if (call.gate != null) call.gate.left(call);
     }
 
     void retire(Lane lane, List<Query> queries) {

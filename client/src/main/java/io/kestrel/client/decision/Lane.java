@@ -34,15 +34,25 @@ final class Lane {
     private static final int MOST_QUERY_ITEMS = 900;
     private static final int MOST_DATA_BYTES = 1 << 20;
 
+    private static final int FIRST_WAVE = 24;
+
     private final Store store;
     private final Executor loop;
+    private final Rests rests;
     private final List<Query> queries;
     private final Decider decider;
     private List<Pending<?>> queue = new ArrayList<>(2);
     private final Readings readings = new Readings();
     private boolean started;
 
-    Lane(Store store, Executor loop, List<Query> queries, Decider decider) {
+    /** Made only for a crowd. */
+    private @Nullable Waves waves;
+
+    /** The next round may start at once: it has had its rest, or the store has just given it its turn. */
+    private boolean due;
+
+    Lane(Store store, Executor loop, Rests rests, List<Query> queries, Decider decider) {
+        this.rests = rests;
         this.store = store;
         this.loop = loop;
         this.queries = queries;
@@ -71,7 +81,9 @@ final class Lane {
             return;
         }
 
-        List<Pending<?>> round = oldest();
+        int most = mostInThisRound();
+        if (most == 0) return;
+        List<Pending<?>> round = oldest(most);
         boolean fresh = false;
         boolean known = true;
         for (Pending<?> call : round) {
@@ -87,14 +99,28 @@ final class Lane {
         loop.execute(this::startRound);
     }
 
-    private List<Pending<?>> oldest() {
+    /** Zero if the round has been put off. */
+    private int mostInThisRound() {
+        boolean startsNow = due;
+        due = false;
+        if (waves == null && queue.size() >= Waves.CROWD) waves = new Waves(FIRST_WAVE);
+        if (waves == null || !waves.applyTo(queue.size())) return Integer.MAX_VALUE;
+        if (!startsNow) {
+            due = true;
+            rests.after(waves.restNanos(), this::startRound);
+            return 0;
+        }
+        return waves.next();
+    }
+
+    private List<Pending<?>> oldest(int most) {
         if (queue.size() == 1 || queue.get(0).alone) return List.of(queue.get(0));
         List<Pending<?>> round = new ArrayList<>();
         Set<String> keys = new HashSet<>();
         int items = 0;
         for (Pending<?> call : queue) {
             items += call.queryItems();
-            if (!round.isEmpty() && (items > MOST_QUERY_ITEMS || call.alone)) break;
+            if (!round.isEmpty() && (items > MOST_QUERY_ITEMS || round.size() == most || call.alone)) break;
             if (call.decision.key == null || keys.add(call.decision.key)) round.add(call);
         }
         return round;
@@ -163,6 +189,7 @@ final class Lane {
             Group group, List<Pending<?>> members, List<AppendResult> answers, List<CompletableFuture<?>> lookUps) {
         boolean caughtUp = answers.get(0) instanceof Conflict conflict && catchUp(group, conflict);
         if (!caughtUp) readings.clear();
+        due = answers.get(0) instanceof Conflict;
         for (int i = 0; i < members.size(); i++) {
             Pending<?> call = members.get(i);
             AppendResult answer = answers.get(i);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The losers of one contest. They leave in rounds, and a round ends when somebody wins or nobody has for a while.
  *
  * <p>A round releases one loser for as long as released losers come back and lose again. When they stop doing so, the
- * rounds double: the tag is sold out, or its buyers walk away, and the rest should hear that quickly.
+ * rounds double: the tag is sold out, or its buyers walk away, and the rest should hear that soon, but not all
+ * at once.
  */
 final class Line<T> {
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -24,12 +25,19 @@ final class Line<T> {
 
     private static final int CALM_ROUND_SIZE = 4096;
 
+    /** Each that is released comes back for a read. Spread over this long, they add little to the load. */
+    private static final long DISPERSAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final Query contested;
     private final PriorityQueue<Waiter<T>> waiters = new PriorityQueue<>(Comparator.comparing(waiter -> waiter.place));
     private final Map<Long, Long> lastRankOfClient = new HashMap<>();
     private long servedRank;
     private int length;
 
+    private int longest;
+    private long nextReleaseNanos;
     private int roundSize = 1;
     private int leftInRound = 1;
     private int cleanRounds;
@@ -41,6 +49,7 @@ final class Line<T> {
         this.contested = contest.query();
         this.seenThrough = lostTo;
         this.roundBeganNanos = nowNanos;
+        this.nextReleaseNanos = nowNanos;
     }
 
     void join(Waiter<T> waiter) {
@@ -50,7 +59,7 @@ final class Line<T> {
         }
         waiter.line = this;
         waiters.add(waiter);
-        length++;
+        longest = Math.max(longest, ++length);
     }
 
     void onLeft() {
@@ -80,9 +89,11 @@ final class Line<T> {
 
     /** The next waiter whose turn it is, if any. */
     @Nullable
-    Waiter<T> next() {
+    Waiter<T> next(long nowNanos) {
+        if (leftInRound < roundSize && nowNanos - nextReleaseNanos < 0) return null;
         while (leftInRound > 0 && waiters.poll() instanceof Waiter<T> first) {
             if (first.isReleased()) continue;
+            if (leftInRound < roundSize) keepGap(nowNanos);
             leftInRound--;
             servedRank = Math.max(servedRank, first.place.rank());
             return first;
@@ -96,6 +107,12 @@ final class Line<T> {
 
     boolean hasCalmedDown() {
         return length == 0 && roundSize == CALM_ROUND_SIZE;
+    }
+
+    private void keepGap(long nowNanos) {
+        // Gaps may be shorter than the time between ticks, so a little lost time is made up for.
+        if (nowNanos - nextReleaseNanos > LONGEST_GAP_NANOS) nextReleaseNanos = nowNanos;
+        nextReleaseNanos += Math.min(LONGEST_GAP_NANOS, DISPERSAL_NANOS / longest);
     }
 
     private void learnRoundTrip(long nanos) {

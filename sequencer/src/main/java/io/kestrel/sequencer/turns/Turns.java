@@ -94,7 +94,7 @@ public final class Turns<T> {
     }
 
     private void serve(Line<T> line, long nowNanos) {
-        for (Waiter<T> next = line.next(); next != null; next = line.next()) release(next, nowNanos);
+        for (Waiter<T> next = line.next(nowNanos); next != null; next = line.next(nowNanos)) release(next, nowNanos);
     }
 
     private void release(Waiter<T> waiter, long nowNanos) {

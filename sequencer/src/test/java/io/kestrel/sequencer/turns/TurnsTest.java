@@ -31,6 +31,8 @@ class TurnsTest {
     private long now;
     private int open;
     private int attempts;
+    private int answered;
+    private int mostHeldAnsweredAtOnce;
     private long worstLateness = Long.MIN_VALUE;
 
     @Test
@@ -47,14 +49,15 @@ class TurnsTest {
     }
 
     @Test
-    void whenTheSupplyEndsTheRestHearItWithinAFewRounds() {
+    void whenTheSupplyEndsTheRestHearItWithinSecondsButNotAllAtOnce() {
         supply = 100;
         arrive(20_000, number -> number % 400, 60_000);
 
         runUntilAllAnswered();
 
         assertThat(winners).hasSize(100);
-        assertThat(now).isLessThan(100 * (ROUND_TRIP + 1) + 400);
+        assertThat(now).isLessThan(100 * (ROUND_TRIP + 1) + 2_400);
+        assertThat(mostHeldAnsweredAtOnce).isLessThan(40);
     }
 
     @Test
@@ -123,6 +126,7 @@ class TurnsTest {
     }
 
     private void onConflictAnswered(Buyer buyer) {
+        answered++;
         worstLateness = Math.max(worstLateness, now - buyer.deadline());
         tryToBuy(buyer);
     }
@@ -136,7 +140,9 @@ class TurnsTest {
         while (open > 0) {
             now++;
             while (travelling.peek() instanceof Attempt next && next.arrives() <= now) sequence(travelling.remove());
+            answered = 0;
             turns.tick(log.asOf(log.head()), now * MILLI);
+            mostHeldAnsweredAtOnce = Math.max(mostHeldAnsweredAtOnce, answered);
         }
     }
 
