@@ -11,6 +11,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** One way into the cluster. Its calls block. Reads and look-ups throw when they get no answer; appends never do. */
 interface Door {
@@ -19,6 +20,11 @@ interface Door {
     Call.Route route();
 
     List<AppendResult> append(Group group, Duration timeout);
+
+    /** Does what must come before an append's time begins. A node learns of no deadline until TLS has been set up. */
+    default BiFunction<Group, Duration, List<AppendResult>> prepareToAppend() {
+        return this::append;
+    }
 
     ReadResult read(Read read, Duration timeout);
 

@@ -25,7 +25,6 @@ final class Doors implements AutoCloseable {
         this.keys = keys;
         runtime = ClientRuntime.start(threads);
         targets.forEach(this::add);
-        http.getFirst().practiseHandshakes();
         List<String> addresses = targets.stream().map(Target::grpc).toList();
         for (int i = 0; i < CLIENTS; i++)
             clients.add(new ClientDoor(KestrelClient.builder(addresses)

@@ -41,8 +41,9 @@ final class Exchange {
     }
 
     List<AppendResult> attempt(Door door, Duration timeout, HistoryWriter history) {
+        var append = door.prepareToAppend();
         long start = history.now();
-        List<AppendResult> results = door.append(group, timeout);
+        List<AppendResult> results = append.apply(group, timeout);
         var call = new Call(door.node(), door.route(), start, history.now());
         List<Answer> answers = results.stream().map(Facts::answer).toList();
         attempts.add(new Fact.Attempt(call, timeout.toMillis(), answers));

@@ -23,16 +23,21 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt on one node over HTTP. It waits well past the deadline, so that it is the node that must keep it. */
 final class HttpDoor implements Door {
     private static final Duration OVERTIME = Duration.ofSeconds(6);
-    private static final int PRACTICE_HANDSHAKES = 300;
 
     private final String node;
     private final String address;
     private final Keyring keys;
     private final Deque<HttpLine> idle = new ConcurrentLinkedDeque<>();
+    /** A handshake costs this process milliseconds, and hundreds at once would hold up every other errand. */
+    private final Semaphore handshaking = new Semaphore(1, true);
 
     HttpDoor(String node, String address, Keyring keys) {
         this.node = node;
@@ -52,11 +57,26 @@ final class HttpDoor implements Door {
 
     @Override
     public List<AppendResult> append(Group group, Duration timeout) {
+        return append(null, group, timeout);
+    }
+
+    @Override
+    public BiFunction<Group, Duration, List<AppendResult>> prepareToAppend() {
+        if (!keys.isSecure()) return this::append;
+        try {
+            HttpLine line = borrow(OVERTIME);
+            return (group, timeout) -> append(line, group, timeout);
+        } catch (IOException neverSent) {
+            return (group, _) -> group.answerAll(new AppendResult.Refused(neverSent.toString(), Duration.ZERO));
+        }
+    }
+
+    private List<AppendResult> append(@Nullable HttpLine line, Group group, Duration timeout) {
         boolean alone = group.members().size() == 1 && group.shared().clauses().isEmpty();
         try {
             JsonNode answer = alone
-                    ? post("append", HttpBodies.append(group.members().getFirst()), timeout)
-                    : post("group", HttpBodies.group(group), timeout);
+                    ? post(line, "append", HttpBodies.append(group.members().getFirst()), timeout)
+                    : post(line, "group", HttpBodies.group(group), timeout);
             if (!answer.has("results")) return group.answerAll(HttpBodies.toAppendResult(answer));
             return answer.get("results")
                     .valueStream()
@@ -72,7 +92,7 @@ final class HttpDoor implements Door {
     @Override
     public ReadResult read(Read read, Duration timeout) {
         try {
-            return HttpBodies.toReadResult(requireSuccess(post("read", HttpBodies.read(read), timeout)));
+            return HttpBodies.toReadResult(requireSuccess(post(null, "read", HttpBodies.read(read), timeout)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -83,7 +103,8 @@ final class HttpDoor implements Door {
         String reach = consistency instanceof Consistency.AtLeast(Position position) ? "&atLeast=" + position : "";
         try {
             String parameters = "&key=" + URLEncoder.encode(key, StandardCharsets.UTF_8) + reach;
-            JsonNode answer = requireSuccess(send("GET", target("lookup", parameters, timeout), new byte[0], timeout));
+            JsonNode answer =
+                    requireSuccess(send(null, "GET", target("lookup", parameters, timeout), new byte[0], timeout));
             return new KeyLookup(
                     HttpBodies.position(answer, "head"),
                     answer.get("committed").asBoolean() ? HttpBodies.toCommitted(answer) : null);
@@ -103,32 +124,22 @@ final class HttpDoor implements Door {
         return EventSource.feed(keys.http().sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()));
     }
 
-    /** A first handshake takes this process a tenth of a second, for which it holds up every errand on its carrier thread. */
-    void practiseHandshakes() {
-        for (int i = 0; keys.isSecure() && i < PRACTICE_HANDSHAKES; i++) {
-            try (HttpLine line = HttpLine.open(address, keys, OVERTIME)) {
-                line.ask("GET", "/v1/status", new byte[0], OVERTIME);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-    }
-
     void closeIdleConnections() {
         while (idle.poll() instanceof HttpLine line) line.close();
     }
 
-    private JsonNode post(String route, Object body, Duration timeout) throws IOException {
-        return send("POST", target(route, "", timeout), HttpBodies.JSON.writeValueAsBytes(body), timeout);
+    private JsonNode post(@Nullable HttpLine line, String route, Object body, Duration timeout) throws IOException {
+        return send(line, "POST", target(route, "", timeout), HttpBodies.JSON.writeValueAsBytes(body), timeout);
     }
 
     private static String target(String route, String parameters, Duration timeout) {
         return "/v1/" + route + "?timeoutMillis=" + timeout.toMillis() + parameters;
     }
 
-    private JsonNode send(String method, String target, byte[] body, Duration timeout) throws IOException {
+    private JsonNode send(@Nullable HttpLine ready, String method, String target, byte[] body, Duration timeout)
+            throws IOException {
         Duration patience = timeout.plus(OVERTIME);
-        HttpLine line = idle.poll() instanceof HttpLine used ? used : HttpLine.open(address, keys, patience);
+        HttpLine line = ready != null ? ready : borrow(patience);
         try {
             JsonNode answer = HttpBodies.JSON.readTree(line.ask(method, target, body, patience));
             idle.push(line);
@@ -138,6 +149,23 @@ final class HttpDoor implements Door {
             // The node has probably gone, and taken the others with it.
             closeIdleConnections();
             throw e;
+        }
+    }
+
+    private HttpLine borrow(Duration patience) throws IOException {
+        if (idle.poll() instanceof HttpLine used) return used;
+        if (!keys.isSecure()) return HttpLine.open(address, keys, patience);
+        try {
+            if (!handshaking.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS))
+                throw new ConnectException("earlier handshakes have not ended");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted", e);
+        }
+        try {
+            return idle.poll() instanceof HttpLine used ? used : HttpLine.open(address, keys, patience);
+        } finally {
+            handshaking.release();
         }
     }
 

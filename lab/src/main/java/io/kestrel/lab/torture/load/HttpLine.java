@@ -39,6 +39,7 @@ final class HttpLine implements Closeable {
             // Our end may be given the port of a node that is down, and must not keep it out.
             socket.setReuseAddress(true);
             socket.connect(node, Math.toIntExact(patience.toMillis()));
+            socket.setSoTimeout(Math.toIntExact(patience.toMillis()));
             return new HttpLine(keys.secure(socket, node), "Host: " + address + "\r\n" + keys.header());
         } catch (IOException e) {
             socket.close();

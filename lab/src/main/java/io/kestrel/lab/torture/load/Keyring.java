@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /** What opens the doors: nothing at all, or TLS and a token. */
@@ -45,10 +46,12 @@ public final class Keyring {
         return http;
     }
 
-    /** The handshake is part of the first request. */
     Socket secure(Socket plain, InetSocketAddress node) throws IOException {
         if (token == null) return plain;
-        return http.sslContext().getSocketFactory().createSocket(plain, node.getHostString(), node.getPort(), true);
+        var tls = (SSLSocket)
+                http.sslContext().getSocketFactory().createSocket(plain, node.getHostString(), node.getPort(), true);
+        tls.startHandshake();
+        return tls;
     }
 
     boolean isSecure() {
