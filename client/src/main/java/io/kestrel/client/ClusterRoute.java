@@ -26,6 +26,7 @@ final class ClusterRoute extends Route {
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
     private static final int FIND_HEAD_MILLIS = 900;
     private static final int REPLICA_PATIENCE_MILLIS = 5;
+    private static final int MOST_SLACK_MILLIS = 1_000;
     private static final int FIRST_WAVE = 16;
 
     private final Members members;
@@ -38,6 +39,7 @@ final class ClusterRoute extends Route {
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
     private volatile @Nullable UUID history;
     private long leaderSinceTick;
+    private long appendAnsweredTick;
     private long findHeadAtTick;
 
     // What had been seen one and two reviews ago. A healthy read replica lags by less than that.
@@ -64,6 +66,12 @@ final class ClusterRoute extends Route {
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
     boolean refusesNewCalls() {
         return throttle.isOverloaded() && shedsExcess;
+    }
+
+    @Override
+    int slackTicks() {
+        return Loop.ticksIn(
+                (int) Math.min(MOST_SLACK_MILLIS, 2 * TimeUnit.NANOSECONDS.toMillis(throttle.queueNanos())));
     }
 
     @Override
@@ -131,6 +139,7 @@ final class ClusterRoute extends Route {
         long nowNanos = System.nanoTime();
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
         else throttle.sample(call, nowNanos);
+        if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
         retries(call.kind).succeeded();
         throttle.release(nowNanos);
     }
@@ -155,7 +164,7 @@ final class ClusterRoute extends Route {
             seenLongAgo = seenLately;
             seenLately = lastSeen();
         }
-        boolean appendsStuck = !appendRetries.isEmpty();
+        boolean appendsStuck = !appendRetries.isEmpty() && loop.ticks() - appendAnsweredTick >= slackTicks();
         for (Node node : members.all()) {
             Exchange exchange = node.openExchange();
             if (exchange == null) continue;
@@ -175,7 +184,7 @@ final class ClusterRoute extends Route {
 
     /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether to ask who leads. */
     private boolean reviewAppends(Node node, Exchange exchange) {
-        if (exchange.stalledTicks(Call.Kind.APPEND) < APPEND_PATIENCE_TICKS) return false;
+        if (exchange.stalledTicks(Call.Kind.APPEND) < APPEND_PATIENCE_TICKS + slackTicks()) return false;
         Node better = members.forAppends();
         if (better == null || better.equals(node) || !better.isResponsive()) return true;
         int sinceNewLeader = (int) Math.min(loop.ticks() - leaderSinceTick, Integer.MAX_VALUE);
@@ -188,7 +197,7 @@ final class ClusterRoute extends Route {
     /** A node that is cut off still answers pings, but cannot reach the head that a read asks for. */
     private void reviewReads(Node node, Exchange exchange) {
         if (members.all().size() == 1) return;
-        boolean stalled = exchange.stalledTicks(Call.Kind.READ) >= READ_PATIENCE_TICKS;
+        boolean stalled = exchange.stalledTicks(Call.Kind.READ) >= READ_PATIENCE_TICKS + slackTicks();
         int patience = stalled ? READ_PATIENCE_TICKS : LONE_READ_PATIENCE_TICKS;
         if (!stalled && !exchange.hasBeenOvertakenBy(patience)) return;
         if (!move(exchange, Call.Kind.READ, call -> patience * call.attempts, node)

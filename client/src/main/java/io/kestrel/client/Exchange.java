@@ -104,7 +104,7 @@ final class Exchange implements Stream.Listener {
 
     /** Not even a ping is answered. A slow append alone proves nothing: the leader holds losers until their turn. */
     boolean isSilent() {
-        return silentTicks >= SILENT_AFTER_TICKS;
+        return silentTicks >= SILENT_AFTER_TICKS + route.slackTicks();
     }
 
     int silentTicks() {

@@ -60,6 +60,11 @@ abstract class Route {
 
     void onClosed() {}
 
+    /** Added to every patience while answers are slow. Suspecting a node that is merely busy only adds to its work. */
+    int slackTicks() {
+        return 0;
+    }
+
     /** The call is over, with or without an answer. */
     void ended(Call<?> call) {}
 

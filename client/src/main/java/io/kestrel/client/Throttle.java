@@ -57,6 +57,11 @@ final class Throttle {
         return overload.refusesNewCalls();
     }
 
+    /** How much longer than at their quickest the latest answers took. */
+    long queueNanos() {
+        return queueNanosLately;
+    }
+
     /** Sends the call, now or in its turn, or refuses it later. */
     void offer(Call<?> call, long nowNanos) {
         if (!call.finishesEarlierWork) overload.onArrival();
@@ -97,7 +102,7 @@ final class Throttle {
         watchForOverload(heldBack, nowNanos);
 
         long queueNanos = takeQueueNanos();
-        if (queueNanos >= 0) queueNanosLately = queueNanos;
+        if (queueNanos >= 0 || inFlight == 0) queueNanosLately = Math.max(0, queueNanos);
         calmIntervals = heldBack || queueNanos > TOLERATED_NANOS ? 0 : calmIntervals + 1;
         if (queueNanos > TOLERATED_NANOS) {
             limit = Math.max(LEAST_LIMIT, Math.min(limit, inFlight) / 4 * 3);

@@ -17,9 +17,14 @@ import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Rules;
 import io.kestrel.tickets.TicketEvents;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -40,8 +45,15 @@ final class BareShop implements Shop {
     BareShop(TestBed bed, int serverCount) {
         this.bed = bed;
         meter = new Meter(bed.timeline(), bed.processes(), MOST_IN_FLIGHT);
-        loops = new MultiThreadIoEventLoopGroup(
-                Math.max(1, Runtime.getRuntime().availableProcessors() / 2), NioIoHandler.newFactory());
+        int threads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
+        loops = new MultiThreadIoEventLoopGroup(threads, NioIoHandler.newFactory()) {
+            // By default a loop may leave its sockets unread for a second, which would be the driver's wait.
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
+                return new SingleThreadIoEventLoop(
+                        this, executor, io, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), 1);
+            }
+        };
         servers = IntStream.range(0, serverCount)
                 .mapToObj(number -> new BareServer(number, loops.next(), bed.addresses()))
                 .toList();
