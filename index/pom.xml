@@ -28,5 +28,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-disks</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

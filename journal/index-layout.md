@@ -76,7 +76,8 @@ event: 0.5 to 0.8 on the writer, the rest in flushes and compaction.
 
 ## How it is checked
 
-`HandOverSimulationTest` compares every answer with a plain scan, through flushes, failed ingestions and crashes.
+`HandOverSimulationTest` compares every answer with a plain scan, through flushes, failed ingestions and crashes: 16 seeds on
+RocksDB, which take over a second each, and 2,000 on a sorted map behind the same `IndexStore`. Those are shorter, and take 9 s on 8 busy cores.
 Of eight bugs planted by hand it caught seven; the eighth could not change any answer. `KillTest` kills a real process, and
-`FullDiskTest` fills a real disk. Power loss is not simulated, because RocksDB's writes do not pass through Java; we rely on
-its syncs, and on a damaged index being rebuilt.
+`FullDiskTest` fills a real disk. RocksDB's syncs cannot be seen from Java, so `PowerLossTest` and the fault run assume the worst:
+any file written lately may be cut, holed or gone. The index must then be right, or ask to be rebuilt.

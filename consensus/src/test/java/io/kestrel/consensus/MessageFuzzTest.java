@@ -13,6 +13,7 @@ import io.kestrel.consensus.rejoin.Credentials;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.disks.Mutations;
 import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.util.List;

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,15 +19,32 @@ import java.util.zip.CRC32C;
 final class Manifest {
     private static final int PAGE_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 7;
+    private static final int NONE = -1;
     private static final int CHECKSUM_OFFSET = 0xA282EAD8;
 
     private Manifest() {}
 
     static boolean isSound(Path folder) {
+        return passes(folder, file -> firstBadRecord(file) == NONE);
+    }
+
+    /**
+     * RocksDB takes zeros where a record should begin for padding, and reads on from the next page. It would open without
+     * the files listed in between, and write a sound manifest that leaves them out. In the last page, where a power loss
+     * tears it, that only takes the index back in time.
+     */
+    static boolean canBeOpened(Path folder) {
+        return passes(folder, file -> {
+            int bad = firstBadRecord(file);
+            return bad == NONE || bad / PAGE_BYTES == (file.length - 1) / PAGE_BYTES;
+        });
+    }
+
+    private static boolean passes(Path folder, Predicate<byte[]> check) {
         try {
             String current = new String(Files.readAllBytes(folder.resolve("CURRENT")), StandardCharsets.ISO_8859_1);
             return current.matches("MANIFEST-[0-9]{1,20}\n")
-                    && hasSoundRecords(Files.readAllBytes(folder.resolve(current.strip())));
+                    && check.test(Files.readAllBytes(folder.resolve(current.strip())));
         } catch (NoSuchFileException e) {
             return false;
         } catch (IOException e) {
@@ -35,7 +53,7 @@ final class Manifest {
         }
     }
 
-    private static boolean hasSoundRecords(byte[] file) {
+    private static int firstBadRecord(byte[] file) {
         var fields = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
         int at = 0;
         while (at + HEADER_BYTES <= file.length) {
@@ -44,10 +62,10 @@ final class Manifest {
             if (end > file.length) break;
             var checksum = new CRC32C();
             checksum.update(file, at + HEADER_BYTES - 1, end - (at + HEADER_BYTES - 1));
-            if (Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_OFFSET != fields.getInt(at)) return false;
+            if (Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_OFFSET != fields.getInt(at)) return at;
             int leftInPage = -end & (PAGE_BYTES - 1);
             at = leftInPage < HEADER_BYTES ? end + leftInPage : end;
         }
-        return at > 0;
+        return at > 0 ? NONE : 0;
     }
 }

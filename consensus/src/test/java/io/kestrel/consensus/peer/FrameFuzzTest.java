@@ -3,7 +3,7 @@ package io.kestrel.consensus.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.consensus.Mutations;
+import io.kestrel.disks.Mutations;
 import io.kestrel.model.Member;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

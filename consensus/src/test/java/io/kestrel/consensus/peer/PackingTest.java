@@ -4,8 +4,8 @@ import static io.kestrel.consensus.Eventually.result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.Eventually;
-import io.kestrel.consensus.Mutations;
 import io.kestrel.consensus.Ports;
+import io.kestrel.disks.Mutations;
 import io.kestrel.model.Member;
 import java.io.FilterOutputStream;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture.machine;
 
+import io.kestrel.disks.NativePowerCut;
 import io.kestrel.disks.PowerCut;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
@@ -14,12 +15,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** A node with its disk and clock. It records when the node ran. Each action does nothing if it has been done already. */
 public final class Machine {
     private static final long RUNNING = -1;
+    /** The index's files are written past the faulty disk, so their latest writes count as unsynced, whether or not they were. */
+    private static final Duration UNSYNCED_INDEX_WRITES = Duration.ofMillis(300);
 
     private final LocalNode node;
     private final HistoryWriter history;
@@ -28,6 +32,7 @@ public final class Machine {
     private Controls controls = Controls.SOUND;
     private long stoppedSince = RUNNING;
     private boolean mayStopByItself;
+    private Instant endedAt = Instant.MAX;
     private int crashes;
 
     public Machine(LocalNode node, HistoryWriter history) {
@@ -69,6 +74,7 @@ public final class Machine {
         // A node may fairly decline to start while it cannot write, and a failing sync has yet to strike it.
         mayStopByItself = has(Ailment.FULL) || has(Ailment.FAILING_SYNC);
         node.start();
+        endedAt = Instant.MAX;
         noteRunning();
     }
 
@@ -98,6 +104,9 @@ public final class Machine {
     public int cutPower(PowerCut.Survivors survivors, RandomGenerator random) {
         kill();
         try {
+            Instant since = endedAt.minus(UNSYNCED_INDEX_WRITES);
+            // Not counted, so that a cut which found nothing else still counts as a miss.
+            NativePowerCut.apply(node.dataDir().resolve("index"), since, random);
             return PowerCut.apply(folder.resolve(Hardware.UNDO_FOLDER), survivors, random);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -188,6 +197,7 @@ public final class Machine {
     private boolean end(Runnable how) {
         noticeCrash();
         if (!node.isAlive()) return false;
+        endedAt = Instant.now();
         history.observe(Promise.NO_CRASHES, true, id() + " ran until it was stopped");
         noteStopped();
         how.run();

@@ -1,9 +1,9 @@
-package io.kestrel.consensus;
+package io.kestrel.disks;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
-/** Seeded damage to a well-formed message, of the kinds that upset decoders. */
+/** Seeded damage to a well-formed message or file, of the kinds that upset decoders. */
 public final class Mutations {
     private static final byte[] AWKWARD = {0, 1, -1, 0x7f, -128};
 

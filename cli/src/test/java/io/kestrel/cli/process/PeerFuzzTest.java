@@ -1,0 +1,124 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.disks.Mutations;
+import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.Fingerprint;
+import io.kestrel.model.Group;
+import io.kestrel.model.Member;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.node.PeerServices;
+import io.kestrel.protocol.ToWire;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Mangled requests, in sound frames, to each service that a node offers beside those of consensus. */
+class PeerFuzzTest extends RealProcessTest {
+    private static final int WAVES = 40;
+    private static final int CALLS_AT_ONCE = 50;
+    private static final Duration GIVE_UP = Duration.ofMillis(200);
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Sample(int service, byte[] request) {}
+
+    @Test
+    void theyStopNoNodeAndChangeNothingThatWasCommitted() {
+        start(1);
+        LocalNode node = cluster.nodes().getFirst();
+        committed(client().append(sale("A1", "ada")));
+        List<StoredEvent> before = logOfEveryNode();
+        var self = new Member("r9", "127.0.0.1:0", "", "", false);
+        String name = node.command().get(node.command().indexOf("--cluster") + 1);
+        PeerNetwork attacker = closedAfterwards(PeerNetwork.open(PeerOptions.of(name, self, self.peerAddress())));
+        attacker.setHistory(Objects.requireNonNull(node.awaitReady().history()));
+        String address = node.spec().peer();
+
+        byte[] testimony = attacker.call(address, PeerServices.TESTIMONY, number(Long.MAX_VALUE), PATIENCE)
+                .join();
+        Fingerprint tip = Fingerprint.readFrom(ByteBuffer.wrap(testimony, 1, Fingerprint.BYTES));
+        for (Sample sample : samples(tip)) {
+            assertThat(attacker.call(address, sample.service, sample.request, PATIENCE)
+                            .join())
+                    .as("the answer to a sound request for service %d", sample.service)
+                    .isNotEmpty();
+            for (int wave = 0; wave < WAVES; wave++) {
+                CompletableFuture.allOf(IntStream.range(wave * CALLS_AT_ONCE, (wave + 1) * CALLS_AT_ONCE)
+                                .mapToObj(seed -> attacker.call(
+                                        address, sample.service, Mutations.of(sample.request, seed), GIVE_UP))
+                                .toArray(CompletableFuture<?>[]::new))
+                        .exceptionally(_ -> null)
+                        .join();
+            }
+            assertThat(node.isAlive()).as("after service %d", sample.service).isTrue();
+        }
+
+        committed(client().append(sale("A2", "bo")));
+        assertThat(logOfEveryNode()).startsWith(before.toArray(StoredEvent[]::new));
+        assertThat(node.awaitReady().details().toString()).contains("damagedSegments=0");
+    }
+
+    private static List<Sample> samples(Fingerprint tip) {
+        var entries = ByteBuffer.allocate(2 * Long.BYTES + Fingerprint.BYTES)
+                .putLong(1)
+                .putLong(tip.index());
+        var start = new Fingerprint(0, 0, ChainHead.EMPTY);
+        return List.of(
+                new Sample(PeerServices.TESTIMONY, number(1)),
+                new Sample(PeerServices.ENTRIES, tip.writeTo(entries).array()),
+                new Sample(PeerServices.FEED, feedRequest(Wish.ENTRIES, start)),
+                new Sample(PeerServices.FEED, feedRequest(Wish.PLACE, tip)),
+                new Sample(PeerServices.FEED, feedRequest(Wish.COMPARISON, tip)),
+                new Sample(PeerServices.CENSUS, branch(new Encoder().text("n9")).toBytes()),
+                new Sample(PeerServices.APPEND, append()),
+                new Sample(PeerServices.RELAYED_APPEND, append()));
+    }
+
+    private enum Wish {
+        PLACE,
+        ENTRIES,
+        COMPARISON
+    }
+
+    private static byte[] feedRequest(Wish wish, Fingerprint last) {
+        Encoder out = member(new Encoder().choice(wish));
+        ChainHead chain = last.chain();
+        out.number(last.index()).number(last.term()).number(chain.position());
+        out.number(chain.hash().high()).number(chain.hash().low()).number(chain.timestampMillis());
+        return branch(out.flag(true)).toBytes();
+    }
+
+    private static Encoder branch(Encoder out) {
+        return member(out.number(3).number(1)).flag(true).text("127.0.0.1:1").number(2);
+    }
+
+    private static Encoder member(Encoder out) {
+        return out.text("r9")
+                .text("127.0.0.1:1")
+                .text("127.0.0.1:2")
+                .text("127.0.0.1:3")
+                .flag(false);
+    }
+
+    private static byte[] append() {
+        byte[] group = ToWire.group(Group.of(sale("B1", "cy"))).toByteArray();
+        return ByteBuffer.allocate(2 * Long.BYTES + group.length)
+                .putLong(7)
+                .putLong(PATIENCE.toNanos())
+                .put(group)
+                .array();
+    }
+
+    private static byte[] number(long value) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+    }
+}
