@@ -62,7 +62,8 @@ What remains: damage to the very last write, or the vanishing of the last 250 ms
 for a tear. To the cluster that is a disk rolled back a little, which the rejoin rules tolerate on a minority.
 
 Where they tolerate none (one or two voters, or `--rollback-tolerance 0`), the mark is synced after every write, before it is
-acknowledged. The simulation runs every seed that way too, with no blind spot allowed. One sync for both cannot work: a mark
+acknowledged. A write of 4 kB then takes 431 to 540 µs at the median, instead of 172 to 313 (three rounds each, alternating).
+The simulation runs every seed that way too, with no blind spot allowed. One sync for both cannot work: a mark
 that reached the disk before the records would turn an ordinary power loss into a reported loss, and stop the node.
 
 Damage with a readable header after it is not cut but kept as a hole. Cutting was simpler, but one flipped bit in each
