@@ -79,6 +79,17 @@ class ExpensiveQueryTest {
     }
 
     @Test
+    void whatACostlyLoserLostToIsNotLookedIntoWhileOtherLosersWait() {
+        Query costly = new Query(Collections.nCopies(1000, BOTH.items().getFirst()));
+
+        assertThat(node.send(Append.of(Event.of("Sold")).onlyIf(Clause.noneEver(costly)))
+                        .join())
+                .isInstanceOf(Conflict.class);
+
+        assertThat(node.store().status().details()).containsEntry("hottestTags", List.of());
+    }
+
+    @Test
     void aWalkEndsAtItsDeadline() {
         Read read = new Read(Collections.nCopies(1000, Selection.count(BOTH)), Consistency.ANY);
         assertThatThrownBy(node.store().read(read, Caller.within(1, Duration.ofMillis(20)))::join)

@@ -15,6 +15,7 @@ import io.kestrel.model.StoredEvent;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Every node takes every call. */
@@ -37,6 +38,21 @@ class EveryNodeTest extends RealProcessTest {
         }
 
         assertThat(logOfEveryNode()).hasSize(2);
+    }
+
+    @Test
+    void aFollowerTurnsADoomedAppendAwayItself() {
+        start(3);
+        LocalNode follower = cluster.followers().getFirst();
+        committed(at(follower).settle(sale("A1", "ada")));
+        AtomicInteger rivals = new AtomicInteger();
+
+        // A node counts the conflicts that it decides. This one passes appends on while it has not seen the sale.
+        follower.await("a conflict of its own", status -> {
+            assertThat(at(follower).settle(sale("A1", "rival" + rivals.incrementAndGet())))
+                    .isInstanceOf(Conflict.class);
+            return String.valueOf(status.details().get("hottestTags")).contains("seat:A1");
+        });
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long OVERLOADED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int LARGE_BYTES = 512 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
@@ -39,7 +40,7 @@ final class Backlog {
         if (charge == 0 && !full) pressed = false;
         full = charge == 0 ? bytes > LARGE_BYTES : !room.tryHold(charge);
         messages.add(new Message(requests, pinned, nowNanos, full ? 0 : charge));
-        if (overloaded && nowNanos - lastExcessNanos > BURST_NANOS) overloaded = false;
+        if (overloaded && nowNanos - lastExcessNanos > CALM_NANOS) overloaded = false;
         overflowing = full && charge > 0 && (overloaded || isStillPressed(nowNanos));
     }
 

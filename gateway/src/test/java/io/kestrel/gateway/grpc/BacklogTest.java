@@ -44,7 +44,7 @@ class BacklogTest {
     @Test
     void afterAnOverloadBurstsAreWelcomeAgain() {
         offer(3 * CAPACITY, 3_000);
-        offer(1, 2_000);
+        offer(1, 4_000);
         refused = 0;
 
         offer(2 * CAPACITY, 500);

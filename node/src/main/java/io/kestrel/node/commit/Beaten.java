@@ -1,6 +1,8 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.index.IndexView;
+import io.kestrel.index.OutOfTimeException;
+import io.kestrel.index.TimeLimit;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Conflict;
@@ -17,12 +19,14 @@ import io.kestrel.sequencer.turns.Loss;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A group with final answers, in which {@code member} has a broken clause. At most one member ever has. */
 record Beaten(PendingAppend pending, List<AppendResult> answers, int member, BrokenClause broken) {
     private static final int MOST_MISSED_EVENTS = 256;
     private static final int MOST_MISSED_BYTES = 1 << 20;
+    private static final long MOST_LOSS_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     static @Nullable Beaten among(PendingAppend pending, List<AppendResult> answers) {
         for (int member = 0; member < answers.size(); member++) {
@@ -41,8 +45,11 @@ record Beaten(PendingAppend pending, List<AppendResult> answers, int member, Bro
         return pending.group.members().get(member).wantsMissed();
     }
 
+    /** @throws OutOfTimeException if it would hold up the thread through which every other loser passes */
     Loss loss(IndexView view) {
-        return Loss.of(pending.group, member, broken, new IndexHistory(view));
+        return TimeLimit.until(
+                System.nanoTime() + MOST_LOSS_NANOS,
+                () -> Loss.of(pending.group, member, broken, new IndexHistory(view)));
     }
 
     /**

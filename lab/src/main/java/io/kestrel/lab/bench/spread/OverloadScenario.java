@@ -124,7 +124,7 @@ public final class OverloadScenario implements Scenario {
             // A node that was overloaded while it was cold goes on refusing until it has had a rest.
             rush.close();
             meter.awaitIdle(PATIENCE);
-            Pacer.sleep(length.dividedBy(3));
+            Pacer.sleep(length.multipliedBy(2).dividedBy(3));
             rush.keepUnderWay(buyersAtPeak);
             Pacer.sleep(length.dividedBy(5));
             double peak = rush.measure(length).committedPerSecond();
