@@ -18,6 +18,11 @@ import org.rocksdb.RocksDBException;
 final class PartWriter implements AutoCloseable {
     /** In a hurry, this many times as many threads read tails as write files. */
     private static final int READERS_PER_THREAD = 4;
+    /**
+     * A file of time-ordered keys overlaps no other, so compaction leaves it alone for years. A quiet node would gather a
+     * million small ones a year. So fewer keys than this share a file with the postings, and are merged with those.
+     */
+    private static final int LEAST_KEYS_APART = 100_000;
 
     private final IndexStore database;
     private final IndexFiles files;
@@ -54,7 +59,7 @@ final class PartWriter implements AutoCloseable {
         var sealings = startSealing(part, random, hurry ? READERS_PER_THREAD * threads : 1);
         List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
         try {
-            tasks.add(inBackground(() -> writeKeys(part)));
+            if (hasKeysApart(part)) tasks.add(inBackground(() -> writeKeysApart(part)));
             int[] order = part.terms.sorted();
             Sealing sealing = Sealing.empty();
             for (var share : sealings) sealing.addAll(result(share));
@@ -62,9 +67,9 @@ final class PartWriter implements AutoCloseable {
             int slices = Math.clamp(1 + part.terms.size() / termsPerSlice, 1, threads);
             for (int slice = 1; slice < slices; slice++) {
                 int number = slice;
-                tasks.add(inBackground(() -> writeSlice(postings, number, slices)));
+                tasks.add(inBackground(() -> writeSlice(part, postings, number, slices)));
             }
-            List<String> written = writeSlice(postings, 0, slices);
+            List<String> written = writeSlice(part, postings, 0, slices);
             for (var task : tasks) written.addAll(result(task));
             return written;
         } finally {
@@ -83,29 +88,39 @@ final class PartWriter implements AutoCloseable {
                 .toList();
     }
 
-    private List<String> writeSlice(PostingFiles postings, int slice, int slices) throws RocksDBException {
+    private List<String> writeSlice(MemoryPart part, PostingFiles postings, int slice, int slices)
+            throws RocksDBException {
         try (var file = database.newFile("postings-" + slice + ".sst")) {
             postings.write(slice, slices, file);
+            if (slice == slices - 1 && !hasKeysApart(part)) writeKeys(part, file, file);
             List<String> written = new ArrayList<>();
             file.finish(written);
             return written;
         }
     }
 
-    /** Time-ordered keys get a file of their own. A look-up skips it by its range alone. */
-    private List<String> writeKeys(MemoryPart part) throws RocksDBException {
-        var out = new Varints.Writer();
+    private static boolean hasKeysApart(MemoryPart part) {
+        return part.keys.size() >= LEAST_KEYS_APART;
+    }
+
+    /** Time-ordered keys get a file of their own, which spares them compaction. */
+    private List<String> writeKeysApart(MemoryPart part) throws RocksDBException {
         try (var other = database.newFile("keys.sst");
                 var timed = database.newFile("timed-keys.sst")) {
-            for (int number : part.keys.sorted()) {
-                byte[] name = part.keys.name(number);
-                KeyRange range = Objects.requireNonNull(part.keyRange(number));
-                (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(range, out));
-            }
+            writeKeys(part, other, timed);
             List<String> written = new ArrayList<>();
             other.finish(written);
             timed.finish(written);
             return written;
+        }
+    }
+
+    private static void writeKeys(MemoryPart part, SortedFile other, SortedFile timed) throws RocksDBException {
+        var out = new Varints.Writer();
+        for (int number : part.keys.sorted()) {
+            byte[] name = part.keys.name(number);
+            KeyRange range = Objects.requireNonNull(part.keyRange(number));
+            (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(range, out));
         }
     }
 
