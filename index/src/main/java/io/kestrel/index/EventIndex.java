@@ -106,6 +106,11 @@ public final class EventIndex implements AutoCloseable {
      * because the log has not synced them or the disk is slow or full. {@link #close()} ends that wait.
      */
     public void add(Batch batch) {
+        add(PreparedBatch.asItIs(batch));
+    }
+
+    /** Like {@link #add(Batch)}. It uses the batch up. */
+    public void add(PreparedBatch batch) {
         memory.add(batch);
     }
 

@@ -25,7 +25,7 @@ final class Memory {
     private final IndexOptions options;
     private final TypeCodes typeCodes;
     private final Runnable requireSound;
-    private final BatchNames names = new BatchNames();
+    private final NameGroup scratch = new NameGroup();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
@@ -35,6 +35,7 @@ final class Memory {
 
     private MemoryPart active;
     private long activeSinceNanos;
+    private int latestTypeCode;
 
     private volatile ChainHead head;
     private volatile Layers layers;
@@ -62,7 +63,8 @@ final class Memory {
         requireSound.run();
     }
 
-    void add(Batch batch) {
+    void add(PreparedBatch prepared) {
+        Batch batch = prepared.batch;
         lock.lock();
         try {
             awaitRoom();
@@ -78,12 +80,20 @@ final class Memory {
                     MemoryRun.MAX_DISTANCE);
             if (batch.lastPosition() - active.after > MemoryRun.MAX_DISTANCE) freeze();
             if (isActiveEmpty()) activeSinceNanos = System.nanoTime();
-            names.addTo(active, batch, typeCodes);
+            if (prepared.names.isEmpty()) addNames(BatchNames.spell(batch, scratch, this::addNames));
+            else prepared.names.forEach(this::addNames);
             head = batch.head();
             if (active.usedBytes() >= options.partBytes()) freeze();
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Returns the group, emptied. */
+    private NameGroup addNames(NameGroup names) {
+        latestTypeCode = names.addTo(active, typeCodes, latestTypeCode);
+        names.clear();
+        return names;
     }
 
     private void awaitRoom() {

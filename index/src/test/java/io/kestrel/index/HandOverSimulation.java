@@ -100,7 +100,10 @@ final class HandOverSimulation implements AutoCloseable {
 
     private void add() {
         if (unindexed.isEmpty()) unindexed.add(traffic.commitTo(history));
-        while (!unindexed.isEmpty() && index.hasRoom()) index.add(unindexed.remove());
+        while (!unindexed.isEmpty() && index.hasRoom()) {
+            Batch batch = unindexed.remove();
+            index.add(batch.lastPosition() % 2 == 0 ? PreparedBatch.spelled(batch) : PreparedBatch.asItIs(batch));
+        }
     }
 
     private void flush() {

@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.index.PreparedBatch;
 import io.kestrel.log.Batch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,16 +12,17 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** While batches come from the disk, reads the next few on another thread. That is a third of the work of catching up. */
+/** While batches come from the disk, reads and spells the next few on another thread. That is nearly half of the work. */
 final class BatchesAhead {
-    private static final int BYTES_AT_ONCE = 512 << 10;
+    private static final long BYTES_AT_ONCE =
+            Math.min(512 << 10, Runtime.getRuntime().maxMemory() >> 10);
 
     private final Supplier<@Nullable Batch> source;
     private final BooleanSupplier sourceIsOnDisk;
     private final Executor reader;
-    private final Deque<Batch> ready = new ArrayDeque<>();
+    private final Deque<PreparedBatch> ready = new ArrayDeque<>();
     /** While there is one, only its thread uses the source. */
-    private @Nullable CompletableFuture<List<Batch>> coming;
+    private @Nullable CompletableFuture<List<PreparedBatch>> coming;
 
     /** @param source gives null when there is no next batch yet, and after an exception tries the same one again */
     BatchesAhead(Supplier<@Nullable Batch> source, BooleanSupplier sourceIsOnDisk, Executor reader) {
@@ -31,22 +33,23 @@ final class BatchesAhead {
 
     /** Behaves as the source does. */
     @Nullable
-    Batch next() {
+    PreparedBatch next() {
         if (!ready.isEmpty()) return ready.remove();
-        CompletableFuture<List<Batch>> arrived = coming;
+        CompletableFuture<List<PreparedBatch>> arrived = coming;
         coming = null;
         if (arrived != null) ready.addAll(arrived.join());
-        Batch next = ready.isEmpty() ? source.get() : ready.remove();
+        if (ready.isEmpty() && source.get() instanceof Batch batch) ready.add(PreparedBatch.asItIs(batch));
+        PreparedBatch next = ready.poll();
         if (next != null && sourceIsOnDisk.getAsBoolean())
             coming = CompletableFuture.supplyAsync(this::readSome, reader);
         return next;
     }
 
-    private List<Batch> readSome() {
-        List<Batch> batches = new ArrayList<>();
+    private List<PreparedBatch> readSome() {
+        List<PreparedBatch> batches = new ArrayList<>();
         try {
             for (int bytes = 0; bytes < BYTES_AT_ONCE && source.get() instanceof Batch batch; ) {
-                batches.add(batch);
+                batches.add(PreparedBatch.spelled(batch));
                 bytes += batch.bytes().length;
             }
         } catch (RuntimeException metAgainByTheCaller) {

@@ -3,7 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.index.DamagedIndexException;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.IndexOptions;
-import io.kestrel.log.Batch;
+import io.kestrel.index.PreparedBatch;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.DamagedLogException;
 import io.kestrel.node.work.Failures;
@@ -146,7 +146,7 @@ public final class Indexer implements AutoCloseable {
         if (open.damage() instanceof DamagedIndexException damage) throw damage;
         // Waiting here and not inside add keeps this loop able to stop or to rebuild.
         if (!open.hasRoom()) return AWAIT_FLUSH_NANOS;
-        Batch batch = feed.next();
+        PreparedBatch batch = feed.next();
         if (batch == null) return Loop.UNTIL_SIGNALLED;
         open.add(batch);
         indexed.publish(open.view());

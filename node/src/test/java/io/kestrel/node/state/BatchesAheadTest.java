@@ -2,6 +2,7 @@ package io.kestrel.node.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.index.PreparedBatch;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.EncodedAppend;
@@ -39,7 +40,7 @@ class BatchesAheadTest {
         int failures = 0;
         for (int turn = 0; turn < 5_000; turn++) {
             try {
-                if (batches.next() instanceof Batch batch) given.add(batch);
+                if (batches.next() instanceof PreparedBatch next) given.add(next.batch());
             } catch (IllegalStateException e) {
                 failures++;
             }
