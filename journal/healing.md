@@ -51,7 +51,8 @@ seal through the sidecar to the bytes just read. It needs no further read, and n
 rebuilt only from a file that ends on its seal. Any other file is one long hole, and is repaired as such.
 
 Seals could be found by walking back from the last segment, but that is 70,000 reads. `log/seals` keeps them, 16 bytes each,
-and is believed once one of them agrees with the walk. Without it the walk is made when first needed, and a mismatch is one word
+and is believed once one of them agrees with the walk. So that one damaged record cannot bar the way to all older segments, it
+also names a later entry, which will do instead. Without the file the walk is made when first needed, and a mismatch is one word
 against another: the voters decide. Raft may read unproven entries meanwhile, since only a running replica can ask them; clients never.
 
 *Wrong guess:* that a foreign file shows by its last header. A shorter one looks like ours with the end cut off. So before a

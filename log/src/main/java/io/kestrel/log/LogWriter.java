@@ -98,7 +98,8 @@ final class LogWriter implements Closeable {
                     tail) {
                 if (failure != null) return;
                 mark.settle();
-                catalog.seals.save();
+                catalog.seals.touch();
+                catalog.seals.save(catalog::tip);
             }
         }
     }

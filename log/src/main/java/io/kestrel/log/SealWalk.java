@@ -22,8 +22,22 @@ final class SealWalk {
         long next = catalog.tail().segment().firstIndex();
         for (int steps = 0; steps < MOST_STEPS_AT_START && next > 1 && catalog.seals.awaitConfirmation(); steps++) {
             Catalog.Span span = catalog.ofIndex(next - 1);
-            if (!reach(span)) return;
+            if (!reach(span)) {
+                askTheWitness();
+                return;
+            }
             next = span.segment().firstIndex();
+        }
+    }
+
+    private void askTheWitness() {
+        long index = catalog.seals.witnessIndex();
+        if (damage.brokenAtIndex() != 0 || index < 1 || index > catalog.tip().index()) return;
+        try {
+            catalog.seals.confirmByWitness(
+                    reader.header(index, LogReader.Proof.REQUIRED).chain());
+        } catch (DamagedLogException beingRepaired) {
+            // The walk goes on once that is done.
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Trust flows back from the last segment, which is compared with the other replicas': a segment's first record gives
  * the seal of the one before. The file only saves that walk. It was written by one history, so once one of its seals has
- * been reached by walking, all the earlier ones hold too.
+ * been reached by walking, all the earlier ones hold too. It ends with a <i>witness</i>, the seal of what was then the last
+ * entry, so that damage to one first record need not put all older segments out of reach.
  */
 final class Seals {
     private static final Logger LOG = LoggerFactory.getLogger(Seals.class);
@@ -30,13 +32,15 @@ final class Seals {
     private final CheckedFile file;
     private final NavigableMap<Long, Long> trusted = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, Long> unconfirmed = new TreeMap<>();
+    private Map.@Nullable Entry<Long, Long> witness;
     private boolean changed;
 
     Seals(Path directory, Segment tail) {
         file = new CheckedFile(directory.resolve("seals"), FORMAT_VERSION);
         try {
             var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
-            while (in.remaining() >= SEAL_BYTES) unconfirmed.put(in.getLong(), in.getLong());
+            while (in.remaining() >= 2 * SEAL_BYTES) unconfirmed.put(in.getLong(), in.getLong());
+            if (in.remaining() == SEAL_BYTES) witness = Map.entry(in.getLong(), in.getLong());
         } catch (DamagedFileException e) {
             changed = true;
             LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
@@ -71,6 +75,23 @@ final class Seals {
         return agrees;
     }
 
+    /** 0 if there is none. */
+    long witnessIndex() {
+        return witness == null ? 0 : witness.getKey();
+    }
+
+    /** Believes the file if the log still has its witness. */
+    synchronized void confirmByWitness(ChainHead chainThere) {
+        if (witness == null || witness.getValue() != of(chainThere)) return;
+        trusted.putAll(unconfirmed);
+        unconfirmed.clear();
+    }
+
+    /** Has the next save take a later witness. */
+    synchronized void touch() {
+        changed |= !trusted.isEmpty();
+    }
+
     synchronized boolean awaitConfirmation() {
         return !unconfirmed.isEmpty();
     }
@@ -81,8 +102,8 @@ final class Seals {
     }
 
     /** Nothing waits for this, and a full disk only puts it off. One thread at a time. */
-    void save() throws IOException {
-        byte[] content = takeChanges();
+    void save(Supplier<Fingerprint> tip) throws IOException {
+        byte[] content = takeChanges(tip);
         if (content == null) return;
         try {
             file.write(content);
@@ -100,12 +121,14 @@ final class Seals {
     }
 
     /** Null if there are none, or while the file still holds seals that may turn out to be good. */
-    private synchronized byte @Nullable [] takeChanges() {
+    private synchronized byte @Nullable [] takeChanges(Supplier<Fingerprint> tip) {
         if (!changed || awaitConfirmation()) return null;
         changed = false;
-        var out = ByteBuffer.allocate(trusted.size() * SEAL_BYTES);
-        for (Map.Entry<Long, Long> seal : trusted.entrySet())
+        Fingerprint last = tip.get();
+        Map<Long, Long> saved = trusted.headMap(last.index(), true);
+        var out = ByteBuffer.allocate((saved.size() + 1) * SEAL_BYTES);
+        for (Map.Entry<Long, Long> seal : saved.entrySet())
             out.putLong(seal.getKey()).putLong(seal.getValue());
-        return out.array();
+        return out.putLong(last.index()).putLong(of(last.chain())).array();
     }
 }

@@ -211,7 +211,7 @@ public final class SegmentLog implements AutoCloseable {
             mark.settle();
             catalog.syncSidecars();
             catalog.uncacheOldSegments();
-            catalog.seals.save();
+            catalog.seals.save(catalog::tip);
         } catch (IOException e) {
             writer.refuseFurtherWrites(e);
             backgroundFailure.complete(new UncheckedIOException("cannot write the log in " + catalog.directory, e));

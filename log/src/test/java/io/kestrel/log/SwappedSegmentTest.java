@@ -48,6 +48,22 @@ class SwappedSegmentTest {
         }
     }
 
+    @Test
+    void damageAtTheStartOfTheLastSegmentLeavesOlderOnesReadable() throws IOException {
+        var disk = new MemoryDisk(new SplittableRandom(1));
+        Path folder = disk.path("/log");
+        Swap.write(folder, history(Long.MAX_VALUE, "").subList(0, ENTRIES - 1));
+        disk.tamper(Catalog.list(folder, ChainHead.EMPTY).getLast().file(folder), bytes -> {
+            Arrays.fill(bytes, 0, 150, (byte) 0);
+            return bytes;
+        });
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(log.repair().damagedSegments()).hasSize(1);
+            assertThat(log.event(1).event().data().asText()).isEqualTo("ours");
+        }
+    }
+
     /** One event an entry. From {@code forkIndex} on, the events say {@code word} instead of "ours". */
     private static List<LogEntry> history(long forkIndex, String word) {
         List<LogEntry> entries = new ArrayList<>();
