@@ -10,7 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes what {@link Decoder} reads. */
 public final class Encoder {
-    private ByteBuffer buffer = ByteBuffer.allocate(32);
+    private ByteBuffer buffer;
+
+    public Encoder() {
+        this(32);
+    }
+
+    public Encoder(int expectedBytes) {
+        buffer = ByteBuffer.allocate(expectedBytes);
+    }
 
     public Encoder number(long value) {
         room(Long.BYTES).putLong(value);
@@ -62,9 +70,7 @@ public final class Encoder {
 
     private ByteBuffer room(int bytes) {
         if (buffer.remaining() < bytes) {
-            // With some to spare, or the few fields that follow a large one would double it.
-            buffer = ByteBuffer.allocate(2 * buffer.capacity() + bytes + bytes / 64)
-                    .put(buffer.flip());
+            buffer = ByteBuffer.allocate(2 * buffer.capacity() + bytes).put(buffer.flip());
         }
         return buffer;
     }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** The read replicas that a node feeds. Each holds its place by asking, and loses it by falling silent. */
 final class Children {
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int LEAST_ANSWER_BYTES = 128 << 10;
+    private static final int MOST_ANSWER_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 9, LEAST_ANSWER_BYTES, 8 << 20);
 
     /** All but the branch belongs to the feeder's thread. */
     static final class Child {
@@ -18,6 +22,8 @@ final class Children {
         long heardNanos;
         /** The size of its last answer, which may be on this node's heap until it asks again. */
         int underWayBytes;
+        /** Where its next answer ends. */
+        int answerBytes = LEAST_ANSWER_BYTES;
 
         Feeder.@Nullable Call held;
 
@@ -26,6 +32,17 @@ final class Children {
 
         private Child(Member member) {
             this.member = member;
+        }
+
+        /**
+         * It has one request out at a time, so each round trip must bring more than the log grows meanwhile. Yet on a slow
+         * link an answer must arrive before the child gives up on it.
+         */
+        private void onAsking(long nowNanos) {
+            if (nowNanos - heardNanos > QUICK_NANOS) answerBytes = Math.max(answerBytes / 2, LEAST_ANSWER_BYTES);
+            else if (underWayBytes >= answerBytes / 2) answerBytes = Math.min(answerBytes * 2, MOST_ANSWER_BYTES);
+            heardNanos = nowNanos;
+            underWayBytes = 0;
         }
     }
 
@@ -43,8 +60,7 @@ final class Children {
         }
         if (rank == children.size()) children.add(new Child(member));
         Child child = children.get(rank);
-        child.heardNanos = nowNanos;
-        child.underWayBytes = 0;
+        child.onAsking(nowNanos);
         return child;
     }
 

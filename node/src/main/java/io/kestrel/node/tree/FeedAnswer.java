@@ -25,6 +25,10 @@ record FeedAnswer(
         List<Vacancy> referrals,
         List<LogEntry> entries,
         Fingerprint through) {
+    // Guesses that are rather too high, since growing a buffer of megabytes costs a copy and twice the room.
+    private static final int ENTRY_FIELDS_BYTES = 32;
+    private static final int OTHER_FIELDS_BYTES = 512;
+
     enum Verdict {
         /** The asker's entry is the sender's too. */
         SAME,
@@ -37,7 +41,11 @@ record FeedAnswer(
     }
 
     byte[] encode() {
-        Encoder out = new Encoder().choice(verdict);
+        int entryBytes = entries.stream()
+                .mapToInt(entry -> ENTRY_FIELDS_BYTES + entry.payload().length)
+                .sum();
+        Encoder out = new Encoder(entryBytes + (outlook == null ? OTHER_FIELDS_BYTES : 16 * OTHER_FIELDS_BYTES))
+                .choice(verdict);
         Fields.member(sender, out);
         Fields.fingerprint(tip, out);
         Fields.optional(out.number(stalenessMillis), outlook, Outlook::writeTo);

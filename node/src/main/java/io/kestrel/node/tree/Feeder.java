@@ -6,7 +6,6 @@ import io.kestrel.log.Fingerprint;
 import io.kestrel.log.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.node.Heap;
 import io.kestrel.node.tree.Children.Child;
 import io.kestrel.node.tree.FeedAnswer.Verdict;
 import io.kestrel.node.work.Loop;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers read replicas: gives them places, and the committed entries that follow their own. */
 final class Feeder implements AutoCloseable {
-    private static final int ANSWER_BYTES = Heap.PAGE_BYTES / 2;
     private static final int MOST_QUEUED = 1024;
     private static final long OUTLOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -187,7 +185,7 @@ final class Feeder implements AutoCloseable {
         Verdict verdict = sound.getAsBoolean() ? compare(last) : Verdict.UNFIT;
         List<LogEntry> entries = new ArrayList<>();
         if (verdict == Verdict.SAME && entriesAreDue) {
-            for (long index = last.index() + 1, bytes = 0; index <= tip.index() && bytes < ANSWER_BYTES; index++) {
+            for (long index = last.index() + 1, bytes = 0; index <= tip.index() && bytes < child.answerBytes; index++) {
                 entries.add(supply.entry(index));
                 bytes += Fingerprint.BYTES + entries.getLast().payload().length;
             }

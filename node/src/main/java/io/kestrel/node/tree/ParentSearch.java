@@ -20,15 +20,17 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a read replica a parent when it has none or a stale one, and now and then a shallower one. It tries the
+ * Finds a read replica a parent when it has none, a stale one or a slow one, and now and then a shallower one. It tries the
  * shallowest vacancy that it has heard of, and each refusal names more. The leader is asked last.
  */
 final class ParentSearch implements AutoCloseable {
     private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
     private static final int MOST_ASKED = 24;
+    private static final int CHILDREN_REMEMBERED = 8;
     private static final long FIRST_RETRY_MILLIS = 50;
     private static final long LAST_RETRY_MILLIS = 2_000;
     private static final long REVIEW_MILLIS = 500;
@@ -44,10 +46,14 @@ final class ParentSearch implements AutoCloseable {
     private final Place place;
     private final Feeder feeder;
     private final Dispute dispute;
+    private final Headway headway = new Headway();
     private final Loop loop;
     private volatile String lastSetback = "none has been asked yet";
     private volatile boolean closed;
     private @Nullable Outlook hearsay;
+    /** They leave when this node is cut off from above, and may then be the only ones it can reach. */
+    private List<Member> recentChildren = List.of();
+
     private long retryMillis = FIRST_RETRY_MILLIS;
     private long searchAtNanos = System.nanoTime();
     private long improveAtNanos = System.nanoTime();
@@ -83,6 +89,10 @@ final class ParentSearch implements AutoCloseable {
         // Parents that adopt this node and then fail it must not make it spin.
         long restNanos = searchAtNanos - System.nanoTime();
         if (restNanos > 0) return restNanos;
+        recentChildren = Stream.concat(feeder.children().stream(), recentChildren.stream())
+                .distinct()
+                .limit(CHILDREN_REMEMBERED)
+                .toList();
         Member parent = place.parent();
         if (parent != null) hearsay = place.above();
         if (place.disputedIndex() != Place.UNDISPUTED) {
@@ -93,7 +103,8 @@ final class ParentSearch implements AutoCloseable {
         if (parent != null && hearsay instanceof Outlook outlook && !isStale()) {
             retryMillis = FIRST_RETRY_MILLIS;
             remember(outlook);
-            improve(parent, outlook);
+            if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
+            else improve(parent, outlook);
             return jittered(REVIEW_MILLIS);
         }
         searchAtNanos = System.nanoTime() + jittered(FIRST_RETRY_MILLIS);
@@ -103,6 +114,11 @@ final class ParentSearch implements AutoCloseable {
     /** Deeper nodes are more patient. When a branch is cut off its top moves first, and the rest need not. */
     private boolean isStale() {
         return place.parentStalenessMillis() >= Supply.STALE_MILLIS * place.depth();
+    }
+
+    private boolean isFedTooSlowly(Member parent) {
+        boolean stale = place.stalenessMillis() - place.parentStalenessMillis() >= Supply.STALE_MILLIS;
+        return headway.isLosingGround(parent.peerAddress(), stale, place.lagEvents(), System.nanoTime());
     }
 
     private void improve(Member parent, Outlook outlook) {
@@ -119,6 +135,7 @@ final class ParentSearch implements AutoCloseable {
         List<Vacancy> leads = new ArrayList<>();
         if (hearsay != null) addLeads(hearsay, leads);
         file.contacts().forEach(address -> leads.add(new Vacancy(address, HEARSAY)));
+        recentChildren.forEach(child -> leads.add(new Vacancy(child.peerAddress(), HEARSAY)));
         return leads;
     }
 
@@ -148,6 +165,7 @@ final class ParentSearch implements AutoCloseable {
 
     private int rank(Vacancy lead) {
         if (hearsay != null && hearsay.isLeader(lead.address())) return LEADER;
+        if (headway.wasTooSlow(lead.address(), System.nanoTime())) return JUST_LEFT;
         boolean justLeft = place.formerParent() instanceof Member former
                 && former.peerAddress().equals(lead.address());
         return justLeft && place.parent() == null ? JUST_LEFT : lead.depth();
