@@ -75,7 +75,7 @@ public final class OverloadScenario implements Scenario {
             long firstTerm = term();
             offer("calm", CALM * firstPeak);
             Pacer.sleep(half.dividedBy(5));
-            Phase calm = rush.measure(half);
+            List<Phase> calm = rush.measureSlices(SLICE, half.dividedBy(SLICE));
 
             offer("rush", RUSH * firstPeak);
             Phase healthy = rush.measure(length);
@@ -95,7 +95,11 @@ public final class OverloadScenario implements Scenario {
             long electionsAfterKill = term() - secondTerm;
             leader.start();
 
-            double normalMs = calm.bystanders().p99Ms();
+            // The median, since one slow second among the calm ones would make any recovery look quick.
+            double normalMs = calm.stream()
+                    .mapToDouble(slice -> slice.bystanders().p99Ms())
+                    .sorted()
+                    .toArray()[calm.size() / 2];
             Report report = bench.report();
             Figures.addLoad(report, healthy);
             report.figure("peakPerSecond", peak)
