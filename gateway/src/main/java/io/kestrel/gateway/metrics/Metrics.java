@@ -76,7 +76,10 @@ public final class Metrics {
                 "read_duration_seconds",
                 "From taking a read to its answer, or to the head of a long one, sampled",
                 "traffic.readWaits");
-        counter("requests_shed", "Requests refused unread, since their connection had too much in flight", desk::shed);
+        counter(
+                "requests_shed",
+                "Requests refused unread, since their connection had too much waiting or in flight",
+                desk::shed);
         gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
         gauge("in_flight_bytes", "Held by requests and unwritten answers", desk::bytesInFlight);
         gauge("append_queue_bytes", "Appends that wait for the sequencer", detail("waitingAppendBytes"));
