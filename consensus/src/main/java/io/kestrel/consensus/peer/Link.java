@@ -72,8 +72,8 @@ final class Link {
             OutputStream out = new BufferedOutputStream(wire.getOutputStream(), BUFFER_BYTES);
             boolean packs = sockets.crossesNetwork(socket);
             for (Frame frame; (frame = outbox.take(true)) != null; out.flush()) {
-                do (packs ? Packing.pack(frame) : frame).writeTo(out);
-                while ((frame = outbox.take(false)) != null);
+                if (packs) Packing.writeAll(frame, () -> outbox.take(false), out);
+                else for (; frame != null; frame = outbox.take(false)) frame.writeTo(out);
                 idleTicks.lazySet(0);
             }
         } catch (IOException e) {

@@ -1,11 +1,18 @@
 package io.kestrel.consensus.peer;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses large frames. Those carry the log to a node that is behind, which the link then holds back more than the
@@ -18,6 +25,9 @@ final class Packing {
     /** Either end holds a frame twice while it works on it. */
     static final int MOST_BYTES = 8 << 20;
 
+    /** One core packs about 500 MB a second, which is less than a follower can take. */
+    private static final int AT_ONCE = 4;
+
     private static final int HEADER_BYTES = 9;
 
     /** Loaded on first use, which most small nodes never come to. */
@@ -27,10 +37,26 @@ final class Packing {
 
     private Packing() {}
 
+    /** Writes {@code first} and then, in order, whatever {@code more} gives before its first null. */
+    static void writeAll(Frame first, Supplier<@Nullable Frame> more, OutputStream out) throws IOException {
+        Deque<CompletableFuture<Frame>> packing = new ArrayDeque<>(AT_ONCE);
+        for (Frame next = first; next != null; next = more.get()) {
+            Frame frame = next;
+            if (packing.isEmpty() && !isOfSize(frame)) frame.writeTo(out);
+            else packing.add(CompletableFuture.supplyAsync(() -> pack(frame)));
+            if (packing.size() == AT_ONCE) packing.remove().join().writeTo(out);
+        }
+        for (CompletableFuture<Frame> rest : packing) rest.join().writeTo(out);
+    }
+
+    private static boolean isOfSize(Frame frame) {
+        return frame.payload().length >= LEAST_BYTES && frame.payload().length <= MOST_BYTES;
+    }
+
     /** The frame itself, if packing would not pay. */
     static Frame pack(Frame frame) {
+        if (!isOfSize(frame)) return frame;
         byte[] plain = frame.payload();
-        if (plain.length < LEAST_BYTES || plain.length > MOST_BYTES) return frame;
         LZ4Compressor compressor = Lz4.FACTORY.fastCompressor();
         byte[] packed = new byte[HEADER_BYTES + compressor.maxCompressedLength(plain.length)];
         int length = HEADER_BYTES + compressor.compress(plain, 0, plain.length, packed, HEADER_BYTES);

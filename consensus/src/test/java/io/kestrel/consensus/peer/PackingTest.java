@@ -7,6 +7,8 @@ import io.kestrel.consensus.Eventually;
 import io.kestrel.consensus.Ports;
 import io.kestrel.disks.Mutations;
 import io.kestrel.model.Member;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +16,8 @@ import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +44,21 @@ class PackingTest {
                     .isEqualTo(TEXT);
             assertThat(sentByCaller.get()).isBetween(1000L, TEXT.length / 2L);
         }
+    }
+
+    @Test
+    void largeAndSmallFramesLeaveInTheirOrder() throws IOException {
+        var random = new SplittableRandom(1);
+        Queue<Frame> waiting = new ArrayDeque<>();
+        for (int call = 0; call < 100; call++)
+            waiting.add(new Frame(Frame.Type.REQUEST, ECHO, call, random.nextBoolean() ? TEXT : new byte[1]));
+        var wire = new ByteArrayOutputStream();
+
+        Packing.writeAll(waiting.remove(), waiting::poll, wire);
+
+        var in = new ByteArrayInputStream(wire.toByteArray());
+        for (int call = 0; call < 100; call++)
+            assertThat(Frame.readFrom(in, TEXT.length, () -> {}).call()).isEqualTo(call);
     }
 
     @Test
