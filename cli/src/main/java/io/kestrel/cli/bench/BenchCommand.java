@@ -8,16 +8,21 @@ import io.kestrel.lab.bench.onsale.FailoverScenario;
 import io.kestrel.lab.bench.onsale.Fault;
 import io.kestrel.lab.bench.onsale.OnSaleScenario;
 import io.kestrel.lab.bench.peers.*;
+import io.kestrel.lab.bench.scale.Absence;
 import io.kestrel.lab.bench.scale.CatchUpScenario;
 import io.kestrel.lab.bench.scale.HistoryScenario;
+import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.bench.spread.OverloadScenario;
 import io.kestrel.lab.bench.spread.SpreadScenario;
 import io.kestrel.lab.bench.storm.Manner;
 import io.kestrel.lab.bench.storm.StormScenario;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -155,13 +160,45 @@ public final class BenchCommand {
     @Command(description = "The on-sale while a voter returns 20 million events behind.")
     int catchup(
             @Mixin BenchRunner runner,
+            @Mixin CatchUpOptions absence,
             @Option(
-                            names = "--behind",
-                            paramLabel = "EVENTS",
-                            description = "Beyond 20 million they are small ones. Default: 20 million, scaled.")
+                            names = "--returning",
+                            paramLabel = "HOST:PORT",
+                            description = "With --connect: the gRPC address of the voter that is away.")
                     @Nullable
-                    Long behind) {
-        if (behind != null && behind < 1) throw CommandFailure.invalid("--behind must be 1 or more.");
-        return runner.run(new CatchUpScenario(behind == null ? OptionalLong.empty() : OptionalLong.of(behind)));
+                    String returning,
+            @Option(names = "--at", paramLabel = "TIME", description = "When you will start it: 2027-01-04T18:00:00Z.")
+                    @Nullable
+                    Instant at) {
+        if ((returning == null) != (at == null)) throw CommandFailure.invalid("--returning and --at go together.");
+        var elsewhere = returning == null || at == null ? null : new CatchUpScenario.Elsewhere(returning, at);
+        return runner.run(new CatchUpScenario(absence.behind(), elsewhere));
+    }
+
+    @Command(name = "catchup-folder", description = "Write one voter's data folder, for catchup on several machines.")
+    int catchupFolder(
+            @Mixin BenchRunner runner,
+            @Mixin CatchUpOptions options,
+            @Option(names = "--data", required = true, paramLabel = "DIR", description = "A new folder.") Path data,
+            @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "As for 'kestrel node'.")
+                    String cluster,
+            @Option(names = "--id", required = true, paramLabel = "ID", description = "As for 'kestrel node'.")
+                    String id,
+            @Option(
+                            names = "--voters",
+                            required = true,
+                            split = ",",
+                            paramLabel = "ID=HOST:PORT",
+                            description = "As for 'kestrel node'.")
+                    Map<String, String> voters,
+            @Option(names = "--away", description = "This is the voter that has missed the events.") boolean away) {
+        if (!voters.containsKey(id)) throw CommandFailure.invalid("--id must be one of --voters.");
+        if (Files.exists(data.resolve("log"))) throw CommandFailure.invalid(data + " holds a log already.");
+        return runner.assist("catchup", run -> {
+            Absence absence = Absence.of(run.options(), options.behind());
+            var past = new Past(cluster, new TreeMap<>(voters), absence.plan(), absence.dataBytes());
+            past.writeEvents(data, away ? 0 : absence.missedEvents(), run::say);
+            past.assign(data, id);
+        });
     }
 }

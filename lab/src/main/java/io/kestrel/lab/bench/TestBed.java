@@ -98,8 +98,13 @@ public final class TestBed implements AutoCloseable {
     public static TestBed withPast(Run run, LocalCluster cluster, String title) {
         TestBed bed = on(cluster, run.newTimeline(title), run.options().scale());
         bed.owner = run;
-        bed.continuesPast = true;
-        return bed;
+        return bed.continuingPast();
+    }
+
+    /** The log so far is the past of this run's own seats and fans. */
+    public TestBed continuingPast() {
+        continuesPast = true;
+        return this;
     }
 
     /** The cluster that the run asks for, in a new folder. */

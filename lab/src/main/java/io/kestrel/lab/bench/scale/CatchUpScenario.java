@@ -20,28 +20,33 @@ import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** {@code bench catchup}: the on-sale, while a voter returns that has missed millions of events. */
 public final class CatchUpScenario implements Scenario {
-    private static final long FULL_BEHIND = 20_000_000;
-    private static final int SMALL_DATA_BYTES = 16;
-    private static final Duration CALM = Duration.ofSeconds(15);
+    /** The gRPC address of a voter on another machine, which someone else starts at the given time. */
+    public record Elsewhere(String address, Instant startsAt) {}
+
+    /** @param requireAlive throws if the node is known to have ended */
+    private record Absentee(String address, Runnable start, Runnable requireAlive) {}
+
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Chart BEHIND = new Chart("Events that the returning node has yet to index", false);
 
-    private static final double LEAST_EVENTS_PER_SECOND = 1_000_000;
     private static final double MOST_SLOWDOWN = 2;
     private static final double LONGEST_GAP_MS = 250;
 
     private final OptionalLong behind;
+    private final @Nullable Elsewhere elsewhere;
 
-    /** Beyond the usual 20 million, the missed events are small ones. */
-    public CatchUpScenario(OptionalLong behind) {
+    public CatchUpScenario(OptionalLong behind, @Nullable Elsewhere elsewhere) {
+        this.elsewhere = elsewhere;
         this.behind = behind;
     }
 
@@ -53,16 +58,32 @@ public final class CatchUpScenario implements Scenario {
     @Override
     public void run(Run run) {
         BenchOptions options = run.options();
-        if (!options.connect().isEmpty() || options.nodes() < 3) {
-            throw new ClusterException("Catching up needs a cluster of its own, with 3 nodes or more.");
+        if (options.connect().isEmpty() != (elsewhere == null) || options.nodes() < 3)
+            throw new ClusterException("Catching up needs 3 nodes or more: its own, or --connect with --returning.");
+        Absence absence = Absence.of(options, behind);
+        if (elsewhere == null) runHere(run, absence);
+        else runAcross(run, absence, elsewhere);
+    }
+
+    private static void runAcross(Run run, Absence absence, Elsewhere away) {
+        try (TestBed bed = TestBed.open(run, "the return").continuingPast();
+                OnSale sale = OnSale.start(bed, absence.plan())) {
+            sale.warmUp();
+            Duration spare = Duration.between(Instant.now(), away.startsAt).minus(absence.calm());
+            if (spare.isNegative())
+                throw new ClusterException("The warm-up and the calm end " + (1 - spare.toSeconds())
+                        + " s after --at. Give a later time.");
+            Pacer.sleep(spare);
+            measure(run.report(), bed, sale, new Absentee(away.address, () -> {}, () -> {}), absence);
         }
-        long missed = behind.orElse((long) Math.ceil(FULL_BEHIND * options.scale()));
-        int dataBytes = missed > FULL_BEHIND ? SMALL_DATA_BYTES : OnSalePlan.FULL_DATA_BYTES;
-        Duration calm = options.length().orElse(CALM);
-        // Stock and disk allow for half the wanted speed.
-        Duration expected = Duration.ofSeconds((long) (2 * missed / LEAST_EVENTS_PER_SECOND));
-        OnSalePlan plan = options.plan().lasting(calm.plus(expected));
-        double saleEvents = Mix.events(plan.rate(), plan.warmUp(), calm.plus(expected));
+    }
+
+    private static void runHere(Run run, Absence absence) {
+        OnSalePlan plan = absence.plan();
+        long missed = absence.missedEvents();
+        int dataBytes = absence.dataBytes();
+        double saleEvents =
+                Mix.events(plan.rate(), plan.warmUp(), absence.calm().plus(absence.expected()));
         run.requireDiskFor(missed + saleEvents, (int)
                 ((missed * dataBytes + saleEvents * plan.dataBytes()) / (missed + saleEvents)));
 
@@ -78,15 +99,10 @@ public final class CatchUpScenario implements Scenario {
             try (TestBed bed = TestBed.withPast(run, cluster, "the return");
                     OnSale sale = OnSale.start(bed, plan)) {
                 sale.warmUp();
-                measure(
-                        run.report(),
-                        bed,
-                        sale,
-                        away,
-                        calm,
-                        expected.multipliedBy(10).plusMinutes(2));
-                run.report().figure("missedEventDataBytes", dataBytes);
-                Figures.noteFailures(run.report(), sale.meter());
+                Runnable requireAlive = () -> {
+                    if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
+                };
+                measure(run.report(), bed, sale, new Absentee(away.spec().grpc(), away::start, requireAlive), absence);
             }
         }
     }
@@ -108,26 +124,28 @@ public final class CatchUpScenario implements Scenario {
         }
     }
 
-    private static void measure(
-            Report report, TestBed bed, OnSale sale, LocalNode away, Duration calm, Duration patience) {
-        Phase before = sale.measure(calm);
+    private static void measure(Report report, TestBed bed, OnSale sale, Absentee away, Absence absence) {
+        Duration patience = absence.patience();
+        var doubter = new Doubter(bed, away.address);
+        Phase before = sale.measure(absence.calm());
         long termBefore = bed.status().term();
         long missed = bed.ledger().highestAcknowledged();
         var reached = new AtomicLong();
-        bed.timeline().gauge(BEHIND, away.id(), () -> (double) bed.ledger().highestAcknowledged() - reached.get());
-        bed.timeline().mark(away.id() + " returns");
+        bed.timeline().gauge(BEHIND, away.address, () -> (double) bed.ledger().highestAcknowledged() - reached.get());
+        bed.timeline().mark("the voter returns");
 
         Phase during;
-        try (var doubter = new Doubter(bed, away)) {
+        try (doubter) {
             during = sale.measure(() -> {
-                away.start();
-                if (!Pacer.await(() -> hasCaughtUp(bed, away, reached), patience))
+                doubter.start();
+                away.start.run();
+                if (!Pacer.await(() -> hasCaughtUp(bed, away, doubter, reached), patience))
                     throw new ClusterException(
-                            away + " did not catch up in " + patience.toSeconds() + " s. " + away.describe());
+                            "The voter did not catch up in " + patience.toSeconds() + " s: " + doubter.status());
             });
             bed.timeline().mark("caught up");
             if (!Pacer.await(() -> doubter.answered() > 0, patience))
-                bed.ledger().wrongAnswer(away + " is ready, but answers no read");
+                bed.ledger().wrongAnswer("the returning voter is ready, but answers no read");
             report.figure("readsOfReturningNode", Map.of("right", doubter.answered(), "refused", doubter.refused()));
         }
         long elections = bed.status().term() - termBefore;
@@ -147,20 +165,22 @@ public final class CatchUpScenario implements Scenario {
                 .figure("slowdown", slowdown)
                 .figure("longestGapMs", during.longestGapMs())
                 .figure("elections", elections)
-                .target(Target.atLeast("events caught up a second", rate, LEAST_EVENTS_PER_SECOND))
+                .figure("missedEventDataBytes", absence.dataBytes())
+                .target(Target.atLeast("events caught up a second", rate, Absence.WANTED_EVENTS_PER_SECOND))
                 .target(Target.atMost("slowdown", slowdown, MOST_SLOWDOWN))
                 .target(Target.atMost("longest gap (ms)", during.longestGapMs(), LONGEST_GAP_MS))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
+        Figures.noteFailures(report, sale.meter());
     }
 
     /** It is ready, and has indexed all that had been acknowledged a moment ago. */
-    private static boolean hasCaughtUp(TestBed bed, LocalNode node, AtomicLong reached) {
+    private static boolean hasCaughtUp(TestBed bed, Absentee away, Doubter doubter, AtomicLong reached) {
         long goal = bed.ledger().highestAcknowledged();
         Pacer.sleep(POLL);
-        if (node.endedByItself()) throw new ClusterException(node + " ended by itself. " + node.describe());
-        NodeStatus status = node.status().orElse(null);
+        away.requireAlive.run();
+        NodeStatus status = doubter.status();
         if (status == null) return false;
-        reached.set(Long.parseLong(String.valueOf(status.details().get("indexHead"))));
+        reached.set((long) Double.parseDouble(String.valueOf(status.details().get("indexHead"))));
         return status.ready() && reached.get() >= goal;
     }
 }

@@ -7,8 +7,8 @@ import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.measure.Pacer;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -16,6 +16,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps reading from a node that is catching up. It may refuse, but whatever it answers must be right. */
 final class Doubter implements AutoCloseable {
@@ -24,28 +25,36 @@ final class Doubter implements AutoCloseable {
 
     private final ClientRuntime runtime = ClientRuntime.start(1);
     private final NodeHandle node;
+    private final KestrelClient cluster;
     private final Ledger ledger;
     private final Read ofThePast;
     private final long rightCount;
-    private final long headAtStart;
+    private volatile long headAtStart;
     private final LongAdder answered = new LongAdder();
     private final LongAdder refused = new LongAdder();
     private final Thread thread = Thread.ofPlatform().name("bench-doubter").unstarted(this::keepAsking);
     private volatile boolean closed;
 
-    /** Call before the node is started. */
-    Doubter(TestBed bed, LocalNode returning) {
+    Doubter(TestBed bed, String address) {
         ledger = bed.ledger();
         Selection views = Selection.count(Query.tagged("channel:web"))
                 .before(Position.of(ledger.start().value() + 1));
         ofThePast = Read.of(views);
-        try (KestrelClient client = bed.newClient(ApplicationServers.DEADLINE)) {
-            ReadResult right = client.read(ofThePast);
-            rightCount = right.first().count();
-            headAtStart = right.head().value();
-        }
-        node = NodeHandle.open(runtime, returning.spec().grpc(), bed.credentials());
+        cluster = bed.newClient(ApplicationServers.DEADLINE);
+        rightCount = cluster.read(ofThePast).first().count();
+        node = NodeHandle.open(runtime, address, bed.credentials());
+    }
+
+    /** Call as the node is started. */
+    void start() {
+        headAtStart = cluster.read(ofThePast).head().value();
         thread.start();
+    }
+
+    /** Null if the node does not answer. */
+    @Nullable
+    NodeStatus status() {
+        return node.status(TIMEOUT).exceptionally(_ -> null).join();
     }
 
     long answered() {
@@ -61,6 +70,7 @@ final class Doubter implements AutoCloseable {
         closed = true;
         Pacer.await(() -> !thread.isAlive(), TIMEOUT.multipliedBy(3));
         node.close();
+        cluster.close();
         runtime.close();
     }
 
