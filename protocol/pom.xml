@@ -33,6 +33,11 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-disks</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
+import io.kestrel.disks.Mutations;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -123,6 +124,20 @@ class DirectCodecTest {
 
             assertThatIOException().isThrownBy(() -> new RepliesReader().read(part));
         }
+    }
+
+    @Test
+    void aMangledReplyIsReadOrRefusedAndNothingElse() {
+        int refused = 0;
+        for (int seed = 0; seed < 10 * ROUNDS; seed++) {
+            byte[] whole = Wire.Replies.newBuilder().addReplies(reply()).build().toByteArray();
+            try {
+                new RepliesReader().read(Mutations.of(whole, seed));
+            } catch (IOException | IllegalArgumentException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(ROUNDS, 10 * ROUNDS - 100);
     }
 
     @Test
