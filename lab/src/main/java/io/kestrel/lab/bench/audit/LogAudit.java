@@ -59,7 +59,7 @@ public final class LogAudit {
         long head = agreedHead();
         Map<String, Witness.Digest> byTag = new HashMap<>();
         var whole = new Witness.Digest();
-        int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 3);
+        int threads = Math.max(5, Runtime.getRuntime().availableProcessors() / 3);
         try (ExecutorService readers = Executors.newFixedThreadPool(threads)) {
             readers.execute(() -> readInOrder(start, head, whole, byTag));
             for (long after = start; after < head; after += SLICE_EVENTS) {
