@@ -12,8 +12,9 @@ final class Children {
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int LEAST_ANSWER_BYTES = 128 << 10;
+    /** Well below the size beyond which a link no longer compresses, which would halve its speed when it matters most. */
     private static final int MOST_ANSWER_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() >> 9, LEAST_ANSWER_BYTES, 8 << 20);
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 9, LEAST_ANSWER_BYTES, 4 << 20);
 
     /** All but the branch belongs to the feeder's thread. */
     static final class Child {
