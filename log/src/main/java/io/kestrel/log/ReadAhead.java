@@ -11,7 +11,9 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.TreeSet;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class ReadAhead implements Closeable {
     private static final int MAX_WINDOW_BYTES = 256 << 10;
 
     private static final int ALIGNMENT = 4096;
+
+    /** Fresh native memory for each piece would cost a page fault for every 4 KiB. */
+    private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(32);
 
     private final FileChannel file;
     private final boolean direct;
@@ -126,11 +131,12 @@ final class ReadAhead implements Closeable {
         windowBytes = 0;
         if (direct) {
             // Given a heap buffer, Java 25 borrows a native one, and never frees those that it finds unaligned.
-            try (Arena arena = Arena.ofConfined()) {
-                ByteBuffer aligned = arena.allocate(window.length, ALIGNMENT).asByteBuffer();
-                windowBytes = fill(aligned, offset);
-                aligned.get(0, window, 0, windowBytes);
-            }
+            ByteBuffer aligned = SPARE_BUFFERS.poll();
+            if (aligned == null)
+                aligned = Arena.ofAuto().allocate(MAX_WINDOW_BYTES, ALIGNMENT).asByteBuffer();
+            windowBytes = fill(aligned.clear(), offset);
+            aligned.get(0, window, 0, windowBytes);
+            SPARE_BUFFERS.offer(aligned);
         } else {
             windowBytes = fill(ByteBuffer.wrap(window), offset);
         }
