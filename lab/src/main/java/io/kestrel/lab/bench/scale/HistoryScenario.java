@@ -85,6 +85,13 @@ public final class HistoryScenario implements Scenario {
         double events = wanted.getLast() + saleEvents;
         run.requireDiskFor(events, (int) (saleEvents * plan.dataBytes() / events));
 
+        // The driver's first crowd meets code that is not compiled yet. In the yardstick, that would flatter the long
+        // log.
+        if (wanted.size() > 1) {
+            measure(run, plan, 1, episode, episode);
+            if (!run.report().auditPassed()) return;
+        }
+
         List<Outcome> outcomes = new ArrayList<>();
         for (long size : wanted) {
             outcomes.add(measure(run, plan, size, length, episode));
