@@ -65,7 +65,7 @@ final class ClusterRoute extends Route {
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
     boolean refusesNewCalls() {
-        return throttle.isOverloaded() && shedsExcess;
+        return shedsExcess && throttle.refusesNewCall();
     }
 
     @Override
@@ -151,6 +151,7 @@ final class ClusterRoute extends Route {
         } else if (members.learn(node, replies)) {
             counters.count(Counters.Of.LEADER_CHANGES);
             leaderSinceTick = loop.ticks();
+            throttle.onLeaderReplaced(System.nanoTime());
             appendRetries.startAfresh(FIRST_WAVE);
             readRetries.startAfresh(FIRST_WAVE);
         }

@@ -1,35 +1,45 @@
 package io.kestrel.client;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a lasting overload from a burst, and from the backlog that an outage leaves. Those two drain by themselves, so
  * their calls should wait. In an overload the backlog keeps growing although the cluster answers, and only refusing new
- * calls keeps it short enough to be gone soon after the load eases.
+ * calls keeps it short enough to be gone soon after the load eases. See journal/overload.md.
  */
 final class Overload {
-    private static final long SHORTEST_WATCH_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SHORTEST_WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
     private static final long LONGEST_WATCH_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     /** It takes a second at three times the cluster's rate to pile up this much work, and four at one and a half. */
     private static final long MOST_GROWTH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A new leader is slow until its code has been compiled. */
+    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+    private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final double BEARABLE_DEMAND = 1.25;
     private static final int LEAST_GROWTH = 32;
     private static final int LEAST_WAITING = 4;
 
+    private final AtomicInteger refusals = new AtomicInteger();
     private long watchedSinceNanos;
     private int backlogThen;
     private long arrivals;
 
+    private boolean inGrace;
+    private long outageNanos;
     private boolean lasting;
-    private long lastCrowdedNanos;
     private int mostWaiting;
+    private volatile boolean full;
 
-    private volatile boolean refusesNewCalls;
-
-    /** Any thread may ask. */
-    boolean refusesNewCalls() {
-        return refusesNewCalls;
+    /** Whether to refuse a new call. Any thread may ask. */
+    boolean refuses() {
+        if (!full) return false;
+        refusals.incrementAndGet();
+        return true;
     }
 
     void onArrival() {
@@ -37,40 +47,54 @@ final class Overload {
     }
 
     void onQueueChanged(int waiting) {
-        boolean full = lasting && waiting >= mostWaiting;
-        if (full != refusesNewCalls) refusesNewCalls = full;
+        boolean fullNow = lasting && waiting >= mostWaiting;
+        if (full != fullNow) full = fullNow;
     }
 
-    /** Ends an interval in which nothing was held back, or the cluster did not answer. */
-    void restartWatch(int backlog, long nowNanos) {
-        watchedSinceNanos = nowNanos;
-        backlogThen = backlog;
-        arrivals = 0;
+    void onOutage(long nowNanos) {
+        inGrace = true;
+        outageNanos = nowNanos;
     }
 
     /**
-     * Ends an interval in which calls were held back while the cluster answered.
+     * Ends an interval.
      *
-     * @param runningLate the oldest has used up much of its timeout, as it does in time under the mildest overload
+     * @param oldest the call that has been held back longest, if any is
+     * @param started in this interval; in an overload, as many may wait
      */
-    void watch(int backlog, boolean runningLate, long nowNanos) {
+    void review(int inFlight, int waiting, @Nullable Call<?> oldest, int started, long nowNanos) {
+        int backlog = inFlight + waiting;
         long nanos = nowNanos - watchedSinceNanos;
-        int growth = backlog - backlogThen;
-        double servedPerNano = (double) (arrivals - growth) / nanos;
-        boolean growing =
-                nanos >= SHORTEST_WATCH_NANOS && growth > Math.max(LEAST_GROWTH, servedPerNano * MOST_GROWTH_NANOS);
-        if (growing || runningLate) {
-            lasting = true;
-            lastCrowdedNanos = nowNanos;
-        }
-        if (growing || nanos > LONGEST_WATCH_NANOS) restartWatch(backlog, nowNanos);
-    }
+        long served = arrivals - (backlog - backlogThen);
+        inGrace &= nowNanos - outageNanos < GRACE_NANOS;
 
-    /** Ends any interval. As many may wait as were started in it. */
-    void resize(int started, int waiting, long nowNanos) {
-        if (waiting >= mostWaiting / 2) lastCrowdedNanos = nowNanos;
-        else if (nowNanos - lastCrowdedNanos > SHORTEST_WATCH_NANOS) lasting = false;
+        if (lasting) {
+            if (nanos >= REVIEW_NANOS) {
+                lasting = arrivals + refusals.get() > BEARABLE_DEMAND * served;
+                restartWatch(backlog, nowNanos);
+            }
+        } else if (oldest == null) {
+            restartWatch(backlog, nowNanos);
+        } else if (nanos >= SHORTEST_WATCH_NANOS) {
+            double servedPerNano = (double) served / nanos;
+            lasting = (!inGrace && backlog - backlogThen > Math.max(LEAST_GROWTH, servedPerNano * MOST_GROWTH_NANOS))
+                    || (served > 0 && isTooLong(waiting / servedPerNano, oldest, nowNanos));
+            if (lasting || inGrace || nanos > LONGEST_WATCH_NANOS) restartWatch(backlog, nowNanos);
+        }
         mostWaiting = Math.max(LEAST_WAITING, started);
         onQueueChanged(waiting);
+    }
+
+    /** Even the mildest overload builds such a queue in the end. */
+    private static boolean isTooLong(double nextWaitNanos, Call<?> oldest, long nowNanos) {
+        long bearableNanos = (oldest.deadlineNanos - oldest.sinceNanos) / 3;
+        return nextWaitNanos > bearableNanos && nowNanos - oldest.sinceNanos > bearableNanos;
+    }
+
+    private void restartWatch(int backlog, long nowNanos) {
+        watchedSinceNanos = nowNanos;
+        backlogThen = backlog;
+        arrivals = 0;
+        refusals.set(0);
     }
 }

@@ -53,8 +53,12 @@ final class Throttle {
     }
 
     /** Whether a new call would only lengthen a queue that is not draining. Any thread may ask. */
-    boolean isOverloaded() {
-        return overload.refusesNewCalls();
+    boolean refusesNewCall() {
+        return overload.refuses();
+    }
+
+    void onLeaderReplaced(long nowNanos) {
+        overload.onOutage(nowNanos);
     }
 
     /** How much longer than at their quickest the latest answers took. */
@@ -99,7 +103,7 @@ final class Throttle {
     void adjust(long nowNanos) {
         boolean heldBack = heldBackLately || !waiting.isEmpty();
         heldBackLately = false;
-        watchForOverload(heldBack, nowNanos);
+        watchForOverload(nowNanos);
 
         long queueNanos = takeQueueNanos();
         if (queueNanos >= 0 || inFlight == 0) queueNanosLately = Math.max(0, queueNanos);
@@ -117,19 +121,14 @@ final class Throttle {
         release(nowNanos);
     }
 
-    private void watchForOverload(boolean heldBack, long nowNanos) {
+    private void watchForOverload(long nowNanos) {
         boolean outage = false;
         for (int kind = 0; kind < KINDS; kind++) {
             if (inFlightOfKind[kind] == 0 || answersLately[kind] > 0) unansweredSinceNanos[kind] = nowNanos;
             outage |= nowNanos - unansweredSinceNanos[kind] >= OUTAGE_NANOS;
         }
-        Call<?> oldest = waiting.peek();
-        boolean runningLate =
-                oldest != null && nowNanos - oldest.sinceNanos > (oldest.deadlineNanos - oldest.sinceNanos) / 3;
-        int backlog = inFlight + waiting.size();
-        if (heldBack && !outage) overload.watch(backlog, runningLate, nowNanos);
-        else overload.restartWatch(backlog, nowNanos);
-        overload.resize(startedLately, waiting.size(), nowNanos);
+        if (outage) overload.onOutage(nowNanos);
+        overload.review(inFlight, waiting.size(), waiting.peek(), startedLately, nowNanos);
         startedLately = 0;
     }
 

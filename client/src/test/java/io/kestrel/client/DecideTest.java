@@ -111,7 +111,7 @@ class DecideTest {
                 .isEqualTo(LongStream.rangeClosed(1, 51)
                         .mapToObj(DecideTest::invoice)
                         .toList());
-        assertThat(client.stats()).as("two waves, and one lost attempt").isEqualTo(new ClientStats(3, 2, 0, 1, 1));
+        assertThat(client.stats()).as("three waves, and one lost attempt").isEqualTo(new ClientStats(4, 3, 0, 1, 1));
     }
 
     @Test

@@ -70,7 +70,7 @@ class ThrottleTest {
 
         run(0, 3);
         assertThat(sent).isEmpty();
-        run(1, 15);
+        run(1, 25);
         assertThat(run(20 * CAPACITY, 1)).as("a later burst").isZero();
     }
 
@@ -97,6 +97,22 @@ class ThrottleTest {
             pass(100);
         }
         assertThat(run(CAPACITY / 2, 50)).isZero();
+    }
+
+    @Test
+    void aNewLeaderMayBeSlowForAFewSeconds() {
+        congest();
+        throttle.onLeaderReplaced(nowNanos);
+        assertThat(run(2 * CAPACITY, 25) + run(CAPACITY / 2, 60)).isZero();
+    }
+
+    @Test
+    void refusalsEndWithTheOverloadThoughItsBacklogIsStillThere() {
+        congest();
+        run(2 * CAPACITY, 22);
+        assertThat(run(CAPACITY, 15)).isPositive();
+
+        assertThat(run(CAPACITY, 50)).isZero();
     }
 
     @Test
@@ -153,7 +169,7 @@ class ThrottleTest {
         int refusals = 0;
         for (int interval = 0; interval < intervals; interval++) {
             for (int i = 0; i < perInterval; i++) {
-                if (throttle.isOverloaded()) refusals++;
+                if (throttle.refusesNewCall()) refusals++;
                 else offer(1);
             }
             for (Call<?> call : sent) call.sinceNanos -= Duration.ofMillis(400).toNanos();

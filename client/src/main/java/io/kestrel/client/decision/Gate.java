@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
  */
 final class Gate {
     private static final int FIRST_WIDTH = 4;
+    private static final int FIRST_WAVE = 6;
     private static final long REMEMBER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The first buyer waits this long, to see whether a crowd is behind it. */
@@ -24,7 +25,7 @@ final class Gate {
 
     private final Rests rests;
     private final BiConsumer<Gate, Pending<?>> start;
-    private final Waves waves = new Waves(FIRST_WIDTH);
+    private final Waves waves = new Waves(FIRST_WAVE);
     private int width = FIRST_WIDTH;
     private int inside;
     private boolean looked;

@@ -34,7 +34,7 @@ final class Lane {
     private static final int MOST_QUERY_ITEMS = 900;
     private static final int MOST_DATA_BYTES = 1 << 20;
 
-    private static final int FIRST_WAVE = 24;
+    private static final int FIRST_WAVE = 14;
 
     private final Store store;
     private final Executor loop;
