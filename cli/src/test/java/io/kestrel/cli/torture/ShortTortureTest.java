@@ -20,4 +20,13 @@ class ShortTortureTest {
 
         assertThat(exitCode).as(output.toString()).isZero();
     }
+
+    @Test
+    void aRunCanUseTlsAndTokens() {
+        var output = new StringWriter();
+        var out = new PrintWriter(output);
+        String command = "torture --secure --minutes 0.05 --rate 200 --faults kill --dir target/torture";
+
+        assertThat(Main.run(out, out, command.split(" "))).as(output.toString()).isZero();
+    }
 }
