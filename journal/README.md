@@ -40,6 +40,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 ## Evidence
 
 - [torture](torture.md): judging every answer against the final log
+- [late-answers](late-answers.md): where answers waited when the cores were full
 - [bugs](bugs.md): each bug that a fault test found, and the test that keeps it away
 - [benchmark-driver](benchmark-driver.md): holding a stated load on a stock that is selling out
 - [local-cluster](local-cluster.md): real processes on one machine, with no orphans
