@@ -27,6 +27,7 @@ final class Canvass {
     private final Map<String, Long> boots = new ConcurrentHashMap<>();
     private final Set<String> waiting = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Report lastCaller;
+    private volatile Runnable onDoubt = () -> {};
 
     Canvass(PeerNetwork network, AddressBook addresses, Duration timeout, Supplier<Report> own) {
         this.network = network;
@@ -35,7 +36,9 @@ final class Canvass {
         this.own = own;
     }
 
-    void serve() {
+    /** @param onDoubt is told when a peer turns out to have lost its leader, so that no election waits for a tick */
+    void serve(Runnable onDoubt) {
+        this.onDoubt = onDoubt;
         network.serve(Services.REPORT, request -> {
             Report caller = Report.parse(request);
             if (caller.history() != null) lastCaller = caller;
@@ -51,7 +54,8 @@ final class Canvass {
             askAt(address).whenComplete((report, _) -> {
                 if (report != null && report.id().equals(peer)) {
                     boots.put(peer, report.credentials().boot());
-                    answers.put(peer, new Answered(report, asked, System.nanoTime() - asked));
+                    Answered before = answers.put(peer, new Answered(report, asked, System.nanoTime() - asked));
+                    if (report.wantsLeader() && (before == null || !before.report.wantsLeader())) onDoubt.run();
                 } else {
                     answers.remove(peer);
                 }

@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * never raises the term. Of those that could win, the best placed goes first, so votes are seldom split.
  */
 final class Elector {
+    /** Of equal logs, the process that has run longest has the warmest code and caches. */
+    private static final Comparator<Report> BEST_FIRST = Comparator.comparing(Report::lastEntry)
+            .reversed()
+            .thenComparingLong(Report::startedMillis)
+            .thenComparing(Report::id);
+
     private final Quorum quorum;
     private final long turnNanos;
     private boolean couldWin;
@@ -35,7 +42,7 @@ final class Elector {
         if (!couldWin) couldWinSinceNanos = nowNanos;
         couldWin = true;
         long betterPlaced = peers.values().stream()
-                .filter(peer -> canStand(peer) && goesBefore(peer, own))
+                .filter(peer -> canStand(peer) && BEST_FIRST.compare(peer, own) < 0)
                 .count();
         // The lost leader is not waited for, but any other voter may be better placed and about to answer.
         long unheard = own.voters().all().stream()
@@ -57,10 +64,5 @@ final class Elector {
 
     private static boolean canStand(Report node) {
         return node.health() != Health.STALLED && node.voters().contains(node.id());
-    }
-
-    private static boolean goesBefore(Report peer, Report own) {
-        int byLog = peer.lastEntry().compareTo(own.lastEntry());
-        return byLog != 0 ? byLog > 0 : peer.id().compareTo(own.id()) < 0;
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the one that it hears from, or empty
  * @param wantsLeader it has none, and is not waiting for the outcome of an election
+ * @param startedMillis when its process began, by its own clock. It only breaks ties, and all voters see the same number.
  */
 record Report(
         String id,
@@ -26,7 +27,8 @@ record Report(
         Voters voters,
         String leader,
         boolean wantsLeader,
-        Health health) {
+        Health health,
+        long startedMillis) {
     Standing standing() {
         return credentials.standing();
     }
@@ -37,7 +39,12 @@ record Report(
                 .optionalUuid(history)
                 .textMap(founders);
         out.number(term).number(lastEntry.index()).number(lastEntry.term());
-        return voters.writeTo(out).text(leader).flag(wantsLeader).choice(health).toBytes();
+        return voters.writeTo(out)
+                .text(leader)
+                .flag(wantsLeader)
+                .choice(health)
+                .number(startedMillis)
+                .toBytes();
     }
 
     static Report parse(byte[] bytes) {
@@ -52,6 +59,7 @@ record Report(
                 Voters.readFrom(in),
                 in.text(),
                 in.flag(),
-                in.choice(Health.values()));
+                in.choice(Health.values()),
+                in.number());
     }
 }

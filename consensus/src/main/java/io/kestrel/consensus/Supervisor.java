@@ -44,6 +44,7 @@ final class Supervisor implements Surroundings {
     private final Search search;
     private final Bookkeeper bookkeeper;
     private final Thread thread;
+    private final long startedMillis = System.currentTimeMillis();
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable Listener listener;
     private volatile @Nullable Raft raft;
@@ -74,7 +75,7 @@ final class Supervisor implements Surroundings {
 
     void start(Listener listener) {
         this.listener = listener;
-        canvass.serve();
+        canvass.serve(() -> LockSupport.unpark(thread));
         founding.serve();
         context.network().onControlLaneClosed(peer -> {
             if (context.watch().onGone(peer)) LockSupport.unpark(thread);
@@ -153,7 +154,8 @@ final class Supervisor implements Surroundings {
                         ? context.id()
                         : Objects.requireNonNullElse(context.watch().leader(), ""),
                 wantsLeader,
-                context.self().health());
+                context.self().health(),
+                startedMillis);
     }
 
     private void onHistory() {

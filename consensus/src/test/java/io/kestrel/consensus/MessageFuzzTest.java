@@ -36,7 +36,8 @@ class MessageFuzzTest {
             new Voters(List.of("n1"), List.of("n2")),
             "n1",
             true,
-            Health.FIT);
+            Health.FIT,
+            6);
 
     private static <T> void fuzz(T message, Function<T, byte[]> encoder, Function<byte[], T> decoder) {
         byte[] bytes = encoder.apply(message);
