@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,37 @@ class HttpAppendTest extends DoorTest {
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
                     .containsSubsequence("\"first\":1", "HTTP/1.1 503", "the deadline passed");
         }
+    }
+
+    @Test
+    void aQueueThatStandsInTheSocketsIsShedAndWhatIsShedIsNotApplied() throws IOException {
+        assumeTrue(Epoll.isAvailable(), "only Linux tells when bytes arrived");
+        String post = "POST /v1/append?timeoutMillis=600000 HTTP/1.1\r\nConnection: close\r\n"
+                + "Content-Length: 29\r\n\r\n{\"events\":[{\"type\":\"%s\"}]}";
+        List<Socket> sockets = new ArrayList<>();
+        int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+        for (int i = 0; i < loops; i++) sockets.add(rawHttp(""));
+        // Connections are accepted in order, so by this answer each loop has one of those.
+        get("/v1/status");
+        for (Socket socket : sockets)
+            socket.getOutputStream().write(post.formatted("Stall").getBytes(StandardCharsets.UTF_8));
+        await("every loop to be busy", () -> store.stalledThreads.get() == loops);
+
+        for (int i = 0; i < 50 * loops; i++) sockets.add(rawHttp(post.formatted("Tardy")));
+        CompletableFuture.delayedExecutor(1_500, TimeUnit.MILLISECONDS).execute(() -> store.release.complete(null));
+
+        List<String> answers = new ArrayList<>();
+        for (Socket socket : sockets) {
+            try (socket) {
+                answers.add(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+            }
+        }
+        answers.removeIf(answer -> answer.startsWith("HTTP/1.1 200"));
+        assertThat(answers)
+                .isNotEmpty()
+                .allSatisfy(
+                        answer -> assertThat(answer).startsWith("HTTP/1.1 503").contains("overloaded"));
+        assertThat(append(SALE).json().get("first").asInt()).isEqualTo(sockets.size() - answers.size() + 1);
     }
 
     @Test

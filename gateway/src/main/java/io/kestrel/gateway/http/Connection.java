@@ -140,14 +140,20 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
         var response = new Response(channel, modern, written -> written.addListener(_ -> onAnswered(keepOpen)));
         if (!keepOpen) response.header("Connection", "close");
+        // An operator needs the status most when the node is overloaded.
+        boolean spared = next.head().uri().startsWith(AdminRoutes.STATUS);
+        Duration waited = spared ? Duration.ZERO : Transport.sinceArrival(channel);
+        if (!spared && Overflow.sheds(waited)) {
+            next.release();
+            desk.countShed();
+            response.refuse(Overflow.REFUSAL);
+            return;
+        }
         try {
             Request request = next.finish();
             Permit permit = new Permit(next.pass(), router.grantNeededFor(request)).require();
-            // An operator needs the status most when the node is overloaded.
-            boolean spared = request.path().equals(AdminRoutes.STATUS);
-            Call started =
-                    new Call(desk, client, permit, spared ? request.timeout() : timeLeft(request), channel::isWritable);
-            if (!spared) started.admit(request.bodyBytes());
+            Call started = new Call(desk, client, permit, timeLeft(request, waited), channel::isWritable);
+            if (!request.path().equals(AdminRoutes.STATUS)) started.admit(request.bodyBytes());
             call = started;
             router.dispatch(request, started, response);
         } catch (InvalidRequestException | UnavailableException e) {
@@ -156,8 +162,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     /** A busy loop's queue is in its sockets. Time spent there counts, and what is overdue is not even parsed. */
-    private Duration timeLeft(Request request) {
-        Duration left = request.timeout().minus(Transport.sinceArrival(channel));
+    private static Duration timeLeft(Request request, Duration waited) {
+        Duration left = request.timeout().minus(waited);
         if (left.isPositive()) return left;
         throw new UnavailableException("the deadline passed before this node could read the request", RETRY_AFTER);
     }

@@ -73,6 +73,7 @@ public final class HttpDoor implements AutoCloseable {
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
+                        new Overflow(desk),
                         connection.headMeter(),
                         new HttpServerCodec(limits),
                         connection);
