@@ -9,6 +9,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +20,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /** All the clients of one run. Each errand has a virtual thread, and starts on time whether or not others are stuck. */
 public final class Workload implements AutoCloseable {
     /** Beyond this many errands a second, more varied ones would only conflict; the rest are plain purchases. */
     private static final int MOST_VARIED_RATE = 1_500;
+    /** Enough that no carrier thread ever lacks work. */
+    private static final int MOST_WAITING_TO_RUN = 1_000;
+
+    private static final VirtualThreadSchedulerMXBean SCHEDULER =
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
     private final HistoryWriter history;
     private final Doors doors;
@@ -173,7 +180,7 @@ public final class Workload implements AutoCloseable {
             long started = 0;
             for (long origin = System.nanoTime(); running; LockSupport.parkNanos(500_000)) {
                 long due = (System.nanoTime() - origin) / 1_000 * perSecond / 1_000_000;
-                for (; started < due; started++) {
+                for (; started < due && !isBehindWithItsOwnWork(); started++) {
                     if (!room.tryAcquire()) continue;
                     Dice own = source.split();
                     spawn(errandsUnderWay, () -> {
@@ -184,6 +191,14 @@ public final class Workload implements AutoCloseable {
             }
             errandsUnderWay.decrementAndGet();
         });
+    }
+
+    /**
+     * An errand that is due then starts late, as it would anyway. Waiting in the scheduler's queue instead, it would hold up
+     * those whose answers have come and who have yet to note the time, and the store would be charged for that.
+     */
+    private static boolean isBehindWithItsOwnWork() {
+        return SCHEDULER.getQueuedVirtualThreadCount() > MOST_WAITING_TO_RUN;
     }
 
     private void raiseStorms(int crowd, Dice own) {
