@@ -16,6 +16,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -85,6 +86,14 @@ public final class Transport implements AutoCloseable {
         } catch (ChannelException closed) {
             return Duration.ZERO;
         }
+    }
+
+    /** Opens and closes a socket that connects to nothing. */
+    public void loadSocketCode() {
+        Channel unused = epoll ? new EpollSocketChannel() : new NioSocketChannel();
+        loops.register(unused).syncUninterruptibly();
+        sinceArrival(unused);
+        unused.close().syncUninterruptibly();
     }
 
     public EventExecutor currentLoop() {

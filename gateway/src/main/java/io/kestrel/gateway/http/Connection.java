@@ -88,7 +88,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (last != null || part instanceof LastHttpContent) {
             arriving = null;
             waiting.add(upload);
-            serveNext();
+            serveNext(false);
         }
     }
 
@@ -130,7 +130,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         return upload;
     }
 
-    private void serveNext() {
+    /** @param pipelined whether it waited for an earlier request of its own connection, and not for the loop */
+    private void serveNext(boolean pipelined) {
         Upload next = answering ? null : waiting.poll();
         channel.config().setAutoRead(waiting.isEmpty());
         if (next == null) return;
@@ -143,7 +144,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         // An operator needs the status most when the node is overloaded.
         boolean spared = next.head().uri().startsWith(AdminRoutes.STATUS);
         Duration waited = spared ? Duration.ZERO : Transport.sinceArrival(channel);
-        if (!spared && Overflow.sheds(waited)) {
+        if (!spared && !pipelined && Overflow.sheds(waited)) {
             next.release();
             desk.countShed();
             response.refuse(Overflow.REFUSAL);
@@ -177,6 +178,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
         answering = false;
         // Not inline: a long run of pipelined requests that are all turned away would recurse.
-        if (!waiting.isEmpty()) channel.eventLoop().execute(this::serveNext);
+        if (!waiting.isEmpty()) channel.eventLoop().execute(() -> serveNext(true));
     }
 }

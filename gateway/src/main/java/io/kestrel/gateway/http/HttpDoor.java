@@ -43,7 +43,7 @@ public final class HttpDoor implements AutoCloseable {
         routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);
         var open = new Entrance(entrance.lobby(), null, Tokens.notAskedFor());
-        Rehearsal.run(channel -> equip(channel, open, desk, router));
+        Rehearsal.run(transport, channel -> equip(channel, open, desk, router));
         ServerBootstrap server = new ServerBootstrap()
                 .group(transport.loops())
                 .channelFactory(transport.listeners(entrance.lobby()))

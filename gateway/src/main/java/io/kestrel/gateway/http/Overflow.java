@@ -22,7 +22,7 @@ import java.time.Duration;
 final class Overflow extends ChannelInboundHandlerAdapter {
     private static final Duration LATE = Duration.ofMillis(250);
     private static final Duration NOT_WORTH_DECODING = Duration.ofSeconds(1);
-    private static final int LATE_IN_A_ROW = 32;
+    private static final int LATE_IN_A_ROW = 16;
 
     private static final String BODY = """
             {"error":"refused","message":"overloaded: requests wait too long to be read","retryAfterMillis":200}
