@@ -38,3 +38,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A single voter cut off its last acknowledged write as unfinished, if that was damaged as the power failed. `DamageTest.aSoleVoterStopsAndSaysSoWhenItsLastWriteIsDamagedAsThePowerFails`
 - A node that returned under load opened its HTTP port with none of that code loaded, and every waiting client arrived at once. It now rehearses a request 300 times first. No test can hold it to a time; the rehearsal checks its own answers at each start.
 - With zeros from the start of a record to the end of a page of its manifest, RocksDB opened without a word, lacked the postings of the flushes in between, and wrote a sound manifest that hid this from the scrubber. The manifest is now checked before it is opened. `PowerLossTest.zerosInPlaceOfOneFlushInTheManifestAreNotSkipped`
+- A node whose HTTP loops had fallen behind served every request that still had a moment left, so the queue stood at the longest timeout and callers with short ones were seconds late. A standing queue is now shed. `HttpAppendTest.aQueueThatStandsInTheSocketsIsShedAndWhatIsShedIsNotApplied`
