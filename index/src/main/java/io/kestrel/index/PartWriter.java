@@ -56,18 +56,20 @@ final class PartWriter implements AutoCloseable {
     List<String> write(FrozenPart frozen, RandomGenerator random, boolean hurry) throws RocksDBException {
         MemoryPart part = frozen.part();
         database.discardNewFiles();
-        var sealings = startSealing(part, random, hurry ? READERS_PER_THREAD * threads : 1);
+        // Unhurried, a flush takes one core for a few seconds. On several at once it showed in every buyer's wait.
+        Executor executor = hurry && helpers != null ? helpers : Runnable::run;
+        var sealings = startSealing(part, random, hurry ? READERS_PER_THREAD * threads : 1, executor);
         List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
         try {
-            if (hasKeysApart(part)) tasks.add(inBackground(() -> writeKeysApart(part)));
+            if (hasKeysApart(part)) tasks.add(start(() -> writeKeysApart(part), executor));
             int[] order = part.terms.sorted();
             Sealing sealing = Sealing.empty();
             for (var share : sealings) sealing.addAll(result(share));
             var postings = new PostingFiles(frozen, order, sealing, typeCodes);
-            int slices = Math.clamp(1 + part.terms.size() / termsPerSlice, 1, threads);
+            int slices = hurry ? Math.clamp(1 + part.terms.size() / termsPerSlice, 1, threads) : 1;
             for (int slice = 1; slice < slices; slice++) {
                 int number = slice;
-                tasks.add(inBackground(() -> writeSlice(part, postings, number, slices)));
+                tasks.add(start(() -> writeSlice(part, postings, number, slices), executor));
             }
             List<String> written = writeSlice(part, postings, 0, slices);
             for (var task : tasks) written.addAll(result(task));
@@ -79,12 +81,13 @@ final class PartWriter implements AutoCloseable {
         }
     }
 
-    private List<CompletableFuture<Sealing>> startSealing(MemoryPart part, RandomGenerator random, int shares) {
+    private List<CompletableFuture<Sealing>> startSealing(
+            MemoryPart part, RandomGenerator random, int shares, Executor executor) {
         int[] elected = Sealing.elect(part, blockPostings, random);
         return IntStream.range(0, shares)
                 .mapToObj(share -> Arrays.copyOfRange(
                         elected, elected.length * share / shares, elected.length * (share + 1) / shares))
-                .map(terms -> inBackground(() -> Sealing.of(part, terms, files, blockPostings)))
+                .map(terms -> start(() -> Sealing.of(part, terms, files, blockPostings), executor))
                 .toList();
     }
 
@@ -128,8 +131,7 @@ final class PartWriter implements AutoCloseable {
         T run() throws RocksDBException;
     }
 
-    private <T> CompletableFuture<T> inBackground(Task<T> task) {
-        Executor executor = helpers != null ? helpers : Runnable::run;
+    private static <T> CompletableFuture<T> start(Task<T> task, Executor executor) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
