@@ -36,6 +36,7 @@ final class Evaluation {
     }
 
     long[] find(Query query, int limit) {
+        if (limit == 1 && query.items().size() > 1 && !query.matchesEverything()) return findOne(query.items());
         Cursor cursor = query.matchesEverything() ? Cursor.everything(walk) : cursor(oneItemPerTagSet(query.items()));
         long[] positions = new long[Math.min(limit, 8)];
         int size = 0;
@@ -44,6 +45,13 @@ final class Evaluation {
             positions[size++] = Math.abs(step);
         }
         return size == positions.length ? positions : Arrays.copyOf(positions, size);
+    }
+
+    /** The question behind every plain clause. Nothing has to be merged for it. */
+    private long[] findOne(List<Query.Item> items) {
+        long first = Cursor.END;
+        for (Query.Item item : items) first = Math.min(first, cursor(item).seek(walk.firstStep()));
+        return first == Cursor.END ? new long[0] : new long[] {Math.abs(first)};
     }
 
     private long count(Query.Item item) {

@@ -118,6 +118,8 @@ final class Flusher {
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
+            // A node that is far behind has no readers, and no time to prepare for them.
+            files.stubs.update(frozen, files.seenTerms, memory.partsToFlush() == 1);
             files.seenTerms.addAll(frozen.part().terms);
             memory.flushed(horizonAfter(frozen.part()));
             ingestInDoubt = false;

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * a reader needs no snapshot: it ignores what lies beyond the position it asked about.
  */
 final class IndexFiles {
-    /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones. */
-    record Tail(Name term, PostingBlock block, long completeThrough) {}
+    /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones.
+     *
+     * @param isStub whether it comes from {@link Stubs}, so that what lies before it may not be in sealed blocks
+     */
+    record Tail(Name term, PostingBlock block, long completeThrough, boolean isStub) {}
 
     private static final byte[] ABSENT = {};
 
@@ -27,6 +30,7 @@ final class IndexFiles {
     private final @Nullable Tail[] recentTails;
 
     final SeenTerms seenTerms;
+    final Stubs stubs;
 
     IndexFiles(IndexStore database, IndexOptions options, long originPosition) {
         this.database = database;
@@ -35,11 +39,23 @@ final class IndexFiles {
         this.seenTerms = new SeenTerms(
                 options.seenTermsBytes(),
                 checkpoint == null ? 0 : checkpoint.head().position() - originPosition);
+        this.stubs = new Stubs(
+                options.stubBytes(),
+                checkpoint == null ? originPosition : checkpoint.head().position());
+    }
+
+    /** Like {@link #tail}, but it may be only a stub. */
+    Tail endOfTail(Name term, Layers layers) {
+        if (stubs.get(term, layers.flushedThrough()) instanceof Tail stub) return stub;
+        if (!seenTerms.mayHold(term)) return new Tail(term, PostingBlock.EMPTY, layers.flushedThrough(), false);
+        Tail tail = tail(term, layers);
+        stubs.offer(tail);
+        return tail;
     }
 
     /** A tail that reaches at least to where the layers' memory starts. */
     Tail tail(Name term, Layers layers) {
-        if (!seenTerms.mayHold(term)) return new Tail(term, PostingBlock.EMPTY, layers.flushedThrough());
+
         // Each term has two slots. The second is for long histories, which a stream of one-off terms must not push out.
         int slot = (int) term.hash & (recentTails.length - 2);
         for (int at = slot; at <= slot + 1; at++) {
@@ -47,7 +63,7 @@ final class IndexFiles {
             if (known != null && known.term().sameAs(term) && known.completeThrough() >= layers.memoryStart())
                 return known;
         }
-        var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough());
+        var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough(), false);
         recentTails[tail.block().after() > 0 ? slot + 1 : slot] = tail;
         return tail;
     }

@@ -155,7 +155,7 @@ final class Memory {
     private void dropFlushedParts() {
         while (!horizons.isEmpty()
                 && (layers.parts().size() > MAX_PARTS
-                        || heapBytes() > options.memoryBytes() - options.seenTermsBytes())) {
+                        || heapBytes() > options.memoryBytes() - options.seenTermsBytes() - options.stubBytes())) {
             layers = layers.withoutOldestPart(horizons.remove());
         }
     }

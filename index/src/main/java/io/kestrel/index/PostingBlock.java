@@ -103,6 +103,22 @@ final class PostingBlock implements Run {
                 block.through(), block.talliesThroughEnd(), Arrays.copyOfRange(postings, cut, size), kept, false);
     }
 
+    /** This tail with the run added, and with all but its last few postings kept only as counts. */
+    PostingBlock shortened(Run run, int kept) {
+        PostingBlock whole = extended(run, Integer.MAX_VALUE, _ -> {});
+        return whole.size <= kept ? whole : whole.keepingLast(kept, _ -> {});
+    }
+
+    /** This tail without its postings beyond a position. */
+    PostingBlock cutAfter(long position) {
+        return new PostingBlock(after, earlier, postings, countThrough(position), false);
+    }
+
+    /** Nothing in this block or before it lies beyond this position. */
+    long newest() {
+        return size == 0 ? after : position(size - 1);
+    }
+
     private long[] talliesThroughEnd() {
         long[] tallies = earlier.clone();
         for (int i = 0; i < size; i++) {

@@ -1,5 +1,6 @@
 package io.kestrel.index;
 
+import io.kestrel.index.IndexFiles.Tail;
 import org.jspecify.annotations.Nullable;
 
 /** The postings of one tag or type, in memory and in the files, for the length of one question. */
@@ -7,7 +8,8 @@ final class TermHistory {
     private final Name term;
     private final Layers layers;
     private final IndexFiles files;
-    private IndexFiles.@Nullable Tail tail;
+    private @Nullable Tail end;
+    private @Nullable Tail whole;
 
     TermHistory(Name term, Layers layers, IndexFiles files) {
         this.term = term;
@@ -19,7 +21,7 @@ final class TermHistory {
         long count = 0;
         long split = after;
         if (after < layers.memoryStart()) {
-            split = Math.min(through, tail().completeThrough());
+            split = Math.min(through, tailFor(through).completeThrough());
             count = rankInFiles(split, types) - rankInFiles(after, types);
         }
         if (split >= through) return count;
@@ -41,7 +43,9 @@ final class TermHistory {
 
     /** The last position for which the run can be trusted. A tail has no end of its own. */
     long endOf(Run run) {
-        return run instanceof PostingBlock ? Math.min(run.through(), tail().completeThrough()) : run.through();
+        return run instanceof PostingBlock
+                ? Math.min(run.through(), tailFor(run.after() + 1).completeThrough())
+                : run.through();
     }
 
     private long rankInFiles(long position, TypeFilter types) {
@@ -49,12 +53,15 @@ final class TermHistory {
     }
 
     private PostingBlock blockAt(long position) {
-        PostingBlock newest = tail().block();
+        PostingBlock newest = tailFor(position).block();
         return position > newest.after() ? newest : files.sealedBlock(term, position);
     }
 
-    private IndexFiles.Tail tail() {
-        if (tail == null) tail = files.tail(term, layers);
-        return tail;
+    /** The stub if there is one that covers this position, and otherwise the whole tail. */
+    private Tail tailFor(long position) {
+        if (end == null) end = files.endOfTail(term, layers);
+        if (!end.isStub() || position > end.block().after()) return end;
+        if (whole == null) whole = files.tail(term, layers);
+        return whole;
     }
 }

@@ -153,6 +153,29 @@ class ReadCostTest {
     }
 
     @Test
+    void theCountsAndTheLatestEventOfAnActiveTagReadNoFileHoweverOftenItIsFlushed(@TempDir Path another) {
+        var history = new History(ChainHead.EMPTY);
+        try (var live = EventIndex.openWithoutFlushing(
+                another, IndexOptions.TINY.withMemoryBytes(1 << 20), () -> ALL, ChainHead.EMPTY)) {
+            for (int n = 1; n <= 30_000; n++) {
+                live.add(history.append("key" + n, Event.of(n % 3 == 0 ? "Released" : "Held", "fan:" + n % 1000)));
+                live.flusher().flushOne(new SplittableRandom(n));
+            }
+            IndexView now = live.view();
+            assertThat(now.memoryStart()).isGreaterThan(10_000);
+            long readsBefore = live.fileReads();
+            for (int fan = 1; fan < 1000; fan++) {
+                assertThat(now.count(Query.typeAndTags("Released", "fan:" + fan), 0, ALL))
+                        .isEqualTo(10);
+                assertThat(now.find(Query.tagged("fan:" + fan), 0, ALL, true, 2))
+                        .containsExactly(29_000 + fan, 28_000 + fan);
+            }
+            // A bucket may overflow by chance.
+            assertThat(live.fileReads() - readsBefore).isLessThan(50);
+        }
+    }
+
+    @Test
     void questionsAboutWhatIsInMemoryReadNoFile(@TempDir Path another) {
         var history = new History(ChainHead.EMPTY);
         var traffic = new RandomTraffic(new SplittableRandom(1), 5);

@@ -1,0 +1,68 @@
+package io.kestrel.index;
+
+import io.kestrel.index.IndexFiles.Tail;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The very end of each active term's tail: its counts by type and its last two postings, in about 40 bytes. That answers
+ * "how many?" and "which is the latest?" with one load from memory, where the files would take a look-up in each of a dozen
+ * runs. It is only a cache, but it is never stale: a flush brings every stub up to date before readers hear of that flush.
+ */
+final class Stubs {
+    /** A read of the latest event asks for one more, to tell whether it was cut short. */
+    private static final int POSTINGS = 2;
+
+    private final Buckets buckets;
+
+    /** The end of the newest flush that has begun to update the stubs. */
+    private volatile long updatingThrough;
+
+    private volatile boolean used;
+
+    Stubs(long bytes, long flushedThrough) {
+        this.buckets = new Buckets(bytes);
+        this.updatingThrough = flushedThrough;
+    }
+
+    /** @param flushedThrough as it was before this call */
+    @Nullable
+    Tail get(Name term, long flushedThrough) {
+        byte[] value = buckets.get(term);
+        if (value == null) return null;
+        PostingBlock stub = PostingBlock.decode(value, false);
+        return new Tail(term, stub, Math.max(flushedThrough, stub.newest()), true);
+    }
+
+    /** Takes a stub from a tail that has just been read, unless a flush that the tail lacks may have passed it by. */
+    void offer(Tail tail) {
+        long through = tail.completeThrough();
+        PostingBlock block = tail.block().cutAfter(through);
+        if (through != updatingThrough || block.size() == 0) return;
+        byte[] stub = block.shortened(PostingBlock.EMPTY, POSTINGS).encode(new Varints.Writer());
+        if (!used) used = true;
+        buckets.update(tail.term(), old -> through == updatingThrough ? stub : old);
+    }
+
+    /**
+     * Must come before {@code seen} and the readers hear of the part's flush.
+     *
+     * @param startsStubs whether terms that are new get one
+     */
+    void update(FrozenPart frozen, SeenTerms seen, boolean startsStubs) {
+        updatingThrough = frozen.head().position();
+        if (startsStubs) used = true;
+        if (!used) return;
+        MemoryPart part = frozen.part();
+        var out = new Varints.Writer();
+        for (int number = 0; number < part.terms.size(); number++) {
+            var term = new Name(part.terms.name(number));
+            Run run = part.run(number, Long.MAX_VALUE);
+            boolean isNew = startsStubs && !seen.mayHold(term);
+            buckets.update(term, old -> {
+                if (old == null && !isNew) return null;
+                PostingBlock stub = old == null ? PostingBlock.EMPTY : PostingBlock.decode(old, false);
+                return stub.shortened(run, POSTINGS).encode(out);
+            });
+        }
+    }
+}
