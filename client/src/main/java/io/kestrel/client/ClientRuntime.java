@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.loop.NappingIo;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -35,7 +36,7 @@ public final class ClientRuntime implements AutoCloseable {
                 new MultiThreadIoEventLoopGroup(
                         threads,
                         new DefaultThreadFactory("kestrel-client", true),
-                        epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+                        NappingIo.around(epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())) {
                     @Override
                     protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... args) {
                         return new SingleThreadIoEventLoop(

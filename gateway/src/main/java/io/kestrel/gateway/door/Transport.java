@@ -3,6 +3,7 @@ package io.kestrel.gateway.door;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.gateway.access.Lobby;
 import io.kestrel.model.StartupException;
+import io.kestrel.protocol.loop.NappingIo;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
@@ -50,7 +51,7 @@ public final class Transport implements AutoCloseable {
         loops = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
-                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                NappingIo.around(epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
     }
 
     public EventLoopGroup loops() {
