@@ -53,9 +53,9 @@ public record NodeSize(
                 index,
                 commit,
                 Math.min(heapBytes / 32, 128L * MIB),
-                Math.clamp(cores / 2, 2, 8),
+                Math.clamp(cores / 2, 2, 6),
                 Math.clamp(heapBytes >> 14, 4096, 32_768),
-                Duration.ofMillis(10));
+                Duration.ofMillis(4));
     }
 
     /** So small that a few hundred appends cross every boundary: of segments, of the window, and of the index's memory. */

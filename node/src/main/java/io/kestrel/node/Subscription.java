@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** History and then live events, with no seam. It reads only when asked, so a slow subscriber slows only itself. */
@@ -20,6 +21,12 @@ public interface Subscription extends AutoCloseable {
      * @throws UnavailableException if the subscription was closed or this node can no longer serve it
      */
     Delivery next(PageGate gate);
+
+    /**
+     * While {@link #next} waits, the node may offer small deliveries to {@code shortcut} on a thread of its own, which spares
+     * waking the reader's. It must not block, and returns whether it has sent the delivery. What it throws, {@code next} throws.
+     */
+    default void offerTo(Predicate<Delivery> shortcut) {}
 
     default Delivery next() {
         return next(Supplier::get);

@@ -193,6 +193,12 @@ public final class Call {
 
     /** Runs {@code onOpen} once the node has reached {@code after}, then delivers until it throws. */
     public void subscribe(Query query, Position after, Runnable onOpen, Consumer<Delivery> sink) {
+        subscribe(query, after, onOpen, sink, false);
+    }
+
+    /** @param sinkNeverBlocks so one of the node's threads may call it too, though never two threads at once */
+    public void subscribe(
+            Query query, Position after, Runnable onOpen, Consumer<Delivery> sink, boolean sinkNeverBlocks) {
         Limits.validate(query);
         if (!client.streams().tryHold(1)) throw Desk.overloaded();
         ended.thenRun(() -> client.streams().release(1));
@@ -203,6 +209,7 @@ public final class Call {
             dismiss();
             ended.thenRun(subscription::close);
             onOpen.run();
+            if (sinkNeverBlocks) subscription.offerTo(delivery -> offer(delivery, sink));
             while (true) {
                 Delivery delivery = subscription.next(slot);
                 permit.require();
@@ -226,6 +233,13 @@ public final class Call {
             LockSupport.park(this);
         }
         requireOpen();
+    }
+
+    private boolean offer(Delivery delivery, Consumer<Delivery> sink) {
+        requireOpen();
+        if (!writable.getAsBoolean()) return false;
+        sink.accept(delivery);
+        return true;
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -44,7 +43,7 @@ public final class Desk {
     private final Budget calls;
     private final PagePool pages;
     private final AtomicLong clients = new AtomicLong();
-    private final AtomicInteger unanswered = new AtomicInteger();
+    private final LongAdder unanswered = new LongAdder();
     private final LongAdder shed = new LongAdder();
     private volatile boolean closing;
 
@@ -98,13 +97,13 @@ public final class Desk {
             shed.increment();
             throw overloaded();
         }
-        unanswered.incrementAndGet();
+        unanswered.increment();
         return charge;
     }
 
     public void dismiss(Client client, long charge) {
         client.bytes().release(charge);
-        unanswered.decrementAndGet();
+        unanswered.decrement();
     }
 
     /** Passes if {@code pinned} is null or names this cluster's history. */
@@ -124,7 +123,7 @@ public final class Desk {
     public void drain(Duration patience) {
         closing = true;
         long deadlineNanos = System.nanoTime() + patience.toNanos();
-        while (unanswered.get() > 0 && deadlineNanos - System.nanoTime() > 0) LockSupport.parkNanos(1_000_000);
+        while (unanswered.sum() > 0 && deadlineNanos - System.nanoTime() > 0) LockSupport.parkNanos(1_000_000);
     }
 
     /** The store promises that this neither throws nor fails. If it ever does, only Unknown is sure to be true. */

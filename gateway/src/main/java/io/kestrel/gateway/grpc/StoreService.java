@@ -100,6 +100,7 @@ final class StoreService {
                     Position through =
                             last ? delivery.through() : piece.getLast().position();
                     out.accept(new EventPage(Matches.of(piece, false), through, ""));
-                }));
+                }),
+                true);
     }
 }

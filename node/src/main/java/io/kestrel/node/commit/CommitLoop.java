@@ -28,6 +28,9 @@ final class CommitLoop implements AutoCloseable {
     /** While stalled, only a look for appends whose deadline has passed is due. Whatever ends the stall wakes it. */
     private static final long STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** After a batch of this many events the next one gathers for twice as long. */
+    private static final int BUSY_EVENTS = 160;
+
     /** See {@link #isBacklogged()} for its bound. */
     private final Queue<PendingAppend> inbox = new MpscUnboundedArrayQueue<>(4096);
 
@@ -102,12 +105,13 @@ final class CommitLoop implements AutoCloseable {
         pipelineFull = false;
 
         long beganNanos = System.nanoTime();
+        long tipBefore = epoch.sequencer.tip();
         boolean filled = sequence(epoch);
+        long intervalNanos =
+                tuning.batchInterval().toNanos() * (epoch.sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
         // A batch costs the same hand-offs and syncs whatever its size, so under load it pays to let the next one
         // gather.
-        return filled
-                ? Loop.AGAIN
-                : Math.max(Loop.AGAIN, tuning.batchInterval().toNanos() - (System.nanoTime() - beganNanos));
+        return filled ? Loop.AGAIN : Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - beganNanos));
     }
 
     /** Returns whether the batch was full. */

@@ -12,6 +12,7 @@ import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FreshHeads {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final String self;
     private final Consensus consensus;
@@ -99,11 +102,25 @@ public final class FreshHeads {
             asking = answer != null;
         }
         if (answer == null) return;
+        long sentNanos = System.nanoTime();
         askLeader().whenComplete((head, failure) -> {
-            askNext();
+            askNextAfterGathering(sentNanos);
             if (failure == null) answer.complete(head);
             else answer.completeExceptionally(failure);
         });
+    }
+
+    /** A lone reader never waits for this. But while readers keep coming, questions back to back would cost half a core. */
+    private void askNextAfterGathering(long lastSentNanos) {
+        long leftNanos = GATHER_NANOS - (System.nanoTime() - lastSentNanos);
+        if (leftNanos <= 0 || !isAwaited()) askNext();
+        else
+            CompletableFuture.delayedExecutor(leftNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(this::askNext);
+    }
+
+    private synchronized boolean isAwaited() {
+        return nextAnswer != null;
     }
 
     private CompletableFuture<FreshHead> ask(Member upstream) {

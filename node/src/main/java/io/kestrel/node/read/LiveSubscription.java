@@ -13,6 +13,7 @@ import io.kestrel.node.work.Unavailable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 final class LiveSubscription implements Subscription {
@@ -23,6 +24,8 @@ final class LiveSubscription implements Subscription {
 
     private static final long PROBE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
+    private static final int MOST_BYTES_OFFERED = 8 << 10;
+
     private final Subscriptions hub;
     private final Query query;
 
@@ -31,6 +34,8 @@ final class LiveSubscription implements Subscription {
 
     private volatile @Nullable Thread waiter;
     private volatile boolean closed;
+    private volatile @Nullable Predicate<Delivery> shortcut;
+    private volatile @Nullable RuntimeException shortcutFailure;
     private boolean caughtUp;
 
     LiveSubscription(Subscriptions hub, Query query, long after) {
@@ -40,10 +45,16 @@ final class LiveSubscription implements Subscription {
     }
 
     @Override
+    public void offerTo(Predicate<Delivery> newShortcut) {
+        shortcut = newShortcut;
+    }
+
+    @Override
     public Delivery next(PageGate gate) {
         long progressDueNanos = System.nanoTime() + PROGRESS_NANOS;
         while (true) {
             if (caughtUp) awaitMatch(progressDueNanos);
+            if (shortcutFailure instanceof RuntimeException failure) throw failure;
             if (closed) throw Unavailable.stopping();
 
             Position after = Position.of(through.get());
@@ -63,21 +74,47 @@ final class LiveSubscription implements Subscription {
         hub.onWaiting();
         while (waiter != null && !closed && dueNanos - System.nanoTime() > 0)
             LockSupport.parkNanos(dueNanos - System.nanoTime());
-        waiter = null;
+        // The hub may be in the middle of a delivery.
+        synchronized (this) {
+            waiter = null;
+        }
     }
 
-    /** Runs on the hub's thread, and never touches the disk. Returns whether there was anything new to look at. */
-    boolean probe(IndexView view) {
+    /**
+     * Runs on the hub's thread, and keeps to what is in memory. Returns whether there was anything new to look at.
+     *
+     * @param hasTime whether the hub can spare the time to deliver it
+     */
+    synchronized boolean probe(IndexView view, boolean hasTime) {
         Thread waiting = waiter;
         long after = through.get();
         if (waiting == null || after >= view.head()) return false;
-        if (mayMatch(view, after)) {
+        if (!mayMatch(view, after) || (hasTime && tookShortcut(view, after))) {
+            through.compareAndSet(after, view.head());
+        } else {
             waiter = null;
             LockSupport.unpark(waiting);
-        } else {
-            through.compareAndSet(after, view.head());
         }
         return true;
+    }
+
+    /** Returns whether every match through the view's head has been sent. If not, none has. */
+    private boolean tookShortcut(IndexView view, long after) {
+        Predicate<Delivery> sink = shortcut;
+        if (sink == null || query.items().size() > MOST_ITEMS_PROBED) return false;
+        Matches page;
+        try {
+            page = TimeLimit.until(
+                    System.nanoTime() + PROBE_NANOS, () -> hub.recentMatches(view, query, after, MOST_BYTES_OFFERED));
+        } catch (RuntimeException _) {
+            return false;
+        }
+        try {
+            return page != null && sink.test(new Delivery(page.events(), Position.of(view.head())));
+        } catch (RuntimeException failure) {
+            shortcutFailure = failure;
+            return false;
+        }
     }
 
     private boolean mayMatch(IndexView view, long after) {

@@ -1,6 +1,8 @@
 package io.kestrel.node.read;
 
 import io.kestrel.index.IndexView;
+import io.kestrel.model.Matches;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.node.Snapshot;
@@ -15,13 +17,19 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Wakes the subscriptions that have something to read. A subscription is only a position in the index, so history and
+ * Wakes the subscriptions that have something to read, or delivers it if it is little. A subscription is only a position in the index, so history and
  * live events are the same read and there is no seam between them. Those that wait cost one probe of the index each
  * round, not a scan.
  */
 public final class Subscriptions implements AutoCloseable {
+    private static final int MOST_EVENTS_OFFERED = 24;
+
+    /** After this much of a round the readers are woken instead, so that the work spreads over more cores. */
+    private static final long DELIVERING_NANOS = 2_000_000;
+
     private final Readiness readiness;
     private final AppliedLog applied;
     private final IndexedLog indexed;
@@ -68,6 +76,16 @@ public final class Subscriptions implements AutoCloseable {
         return new LogSnapshot(readiness.require(), applied, pool, failures);
     }
 
+    /** All matches after {@code after}, or null unless they are few and in memory. */
+    @Nullable
+    Matches recentMatches(IndexView view, Query query, long after, int mostBytes) {
+        if (!readiness.isReady() || after < view.memoryStart() || applied.recentBatchAt(after + 1) == null) return null;
+        long[] positions = view.find(query, after, view.head(), false, MOST_EVENTS_OFFERED + 1);
+        if (positions.length > MOST_EVENTS_OFFERED) return null;
+        Matches page = new PageReader(view, applied, mostBytes).page(positions, false);
+        return page.truncated() || ((PackedEvents) page.events()).sizeBytes() > mostBytes ? null : page;
+    }
+
     void onWaiting() {
         loop.signal();
     }
@@ -80,7 +98,9 @@ public final class Subscriptions implements AutoCloseable {
         IndexView view = indexed.current();
         if (view == null) return Loop.UNTIL_SIGNALLED;
         boolean probed = false;
-        for (LiveSubscription subscription : open) probed |= subscription.probe(view);
+        long busyAtNanos = System.nanoTime() + DELIVERING_NANOS;
+        for (LiveSubscription subscription : open)
+            probed |= subscription.probe(view, System.nanoTime() - busyAtNanos < 0);
         return probed ? Math.max(1, paceNanos) : Loop.UNTIL_SIGNALLED;
     }
 
