@@ -98,9 +98,9 @@ public final class JvmFlags {
                         ? List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
                         : List.of("-XX:+UseZGC"));
         flags.add("-XX:+UseCompactObjectHeaders");
-        // Otherwise the compiler leaves out the branches it has not seen yet, and the first rush or failure throws hot
-        // code away.
-        flags.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+        // A change in the traffic can set every compiler thread going at once, just when the cores are needed.
+        flags.add("-XX:CICompilerCount=3");
+        flags.add("-Dio.netty.leakDetection.level=disabled");
         // In a virtual machine the first touch of a page can take milliseconds, so no request should be the first.
         flags.add("-XX:+AlwaysPreTouch");
         if (hasHugePages()) flags.add("-XX:+UseTransparentHugePages");

@@ -88,6 +88,16 @@ public final class OnSale implements AutoCloseable {
         bed.timeline().mark("warm");
     }
 
+    /**
+     * With a smaller hot show early on. A server that has been up for days has met a sold-out code before, but to a new JVM
+     * it is a reason to compile its hottest code again.
+     */
+    public void warmUpWithHotShow() {
+        Pacer.sleepUntil(startNanos + plan.warmUp().toNanos() / 4);
+        openHotShow(Math.min(plan.crowd(), plan.promoUses() * 2), Duration.ofSeconds(1));
+        warmUp();
+    }
+
     public Phase measure(Duration time) {
         return measure(() -> Pacer.sleep(time));
     }
@@ -116,17 +126,21 @@ public final class OnSale implements AutoCloseable {
      * once; the future completes when every buyer has had an answer or given up.
      */
     public CompletableFuture<Void> openHotShow(Duration window) {
+        return openHotShow(plan.crowd(), window);
+    }
+
+    private CompletableFuture<Void> openHotShow(int buyers, Duration window) {
         bed.timeline().mark("hot show");
         String name = catalogue.id("hot" + hotShows++);
-        var stadium = new Show(name, plan.crowd() * 6 / 5);
-        var waiting = new AtomicInteger(plan.crowd());
+        var stadium = new Show(name, buyers * 6 / 5);
+        var waiting = new AtomicInteger(buyers);
         var answered = new CompletableFuture<Void>();
         Runnable onAnswer = () -> {
             if (waiting.decrementAndGet() == 0) answered.complete(null);
         };
         // A little ahead, so that the time it takes to schedule the buyers is not counted as their wait.
         long opening = System.nanoTime() + Duration.ofMillis(100).toNanos();
-        for (int i = 0; i < plan.crowd(); i++) {
+        for (int i = 0; i < buyers; i++) {
             long arrival = opening + random.nextLong(window.toNanos() + 1);
             shoppers.get(i % shoppers.size()).joinCrowd(arrival, stadium, name, onAnswer);
         }

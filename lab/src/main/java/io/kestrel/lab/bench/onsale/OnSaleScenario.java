@@ -51,7 +51,7 @@ public final class OnSaleScenario implements Scenario {
         double floorMs = withFloor ? floorMs(run, plan, length) : Double.NaN;
         try (TestBed bed = TestBed.open(run, "the on-sale");
                 OnSale sale = OnSale.start(bed, plan)) {
-            sale.warmUp();
+            sale.warmUpWithHotShow();
             long termBefore = bed.status().term();
             Phase phase = sale.measureWithHotShow(length);
             sale.stop();
