@@ -28,6 +28,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 - [failover](failover.md): changing leader quickly, and only when needed
 - [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits
 - [read-replicas](read-replicas.md): a tree that arranges itself
+- [small-nodes](small-nodes.md): staying within 200 MiB, and refusing work rather than dying of it
 
 ## Clients and operators
 

@@ -27,7 +27,10 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - After a freeze of 3 s, a node kept no deadline for 12 s more. The sweeper rests four times as long as its last sweep took, and the freeze fell inside one. The rest is now 200 ms at most. `DeadlinesTest`
 - Small nodes grew to 880 MiB in `bench fleet`. Direct reads of old segments went into a heap buffer, for which Java 25 borrows a native one and drops it unfreed if it is unaligned. `ReadAhead` now brings its own. No unit test: the bench holds every process against 200 MiB.
 - A leader with a 72 MiB heap ran out of it in `bench fleet`, in the stage in which a follower is killed and returns. Messages to a follower now shrink with the heap. `BenchCommandTest.aFleetHealsToOneHashAfterItsFaults` runs that stage, but at a rate too low to show it; the full bench does.
-- A leader with a 68 MiB heap ran out of it as the audit of `bench fleet` began to read pages of 3 MiB. On such a heap an answer in one piece now holds 256 KiB. That was not the whole cause: it ran out again, and **this is still open** (see `read-replicas.md`).
+- A leader with a 68 MiB heap ran out of it as the audit of `bench fleet` began to read pages of 3 MiB. On such a heap an answer in one piece now holds 256 KiB. That was not the cause: JRaft's pools of send buffers grew with every rush, and are now off ([small nodes](small-nodes.md)). `SmallNodeTest.aLeaderOutlastsARushFromFourHundredClientsWhoAllSubscribe`
+- A small leader also died of events of 1 MiB, which it kept by the dozen for a slow follower. Messages in flight now have a bound in bytes, and a request that cannot fit is refused. `SmallNodeTest.aLeaderOutlastsTheLargestEventsWhileAFollowerFreezesAndCatchesUp`, `anAppendThatWouldNotFitIsRefusedWithTheRemedy`
+- A read replica that was cut off from the voters, but not from its children, could stay without a parent for good: it knew of other replicas only from a random sample. It now also asks its recent children. `LaggingParentTest.aReplicaThatIsCutOffFromTheVoterIsFedByItsFormerChild`
+- A read replica stayed with a parent that fed it more slowly than the log grew, and lagged by 13 s at the full rate. `LaggingParentTest.aReplicaLeavesAParentThatFeedsItMoreSlowlyThanTheLogGrows`
 - A leader behind links with a round trip of half a second kept its majority, and so its office, while nearly every append missed its deadline. A leader that no majority has answered within a fifth of the election timeout, for six timeouts, now hands over once. `FailoverTest.aLeaderWhoseLinksAreSlowGivesWay`
 - A read replica would start on a folder that a restore had written to, and could then never mend its log. `ReplicaFileTest`.
 - A leader with slow links gave way only once, so if it was elected again it stayed for good; and where every link was slow, or every machine busy, each node caused one needless election. Followers now say whether a majority answers them promptly, and a slow leader gives way whenever one does. Found in review. `FailoverTest.aSlowLeaderThatIsElectedAgainGivesWayAgain`, `whereEveryLinkIsSlowTheLeaderStays`

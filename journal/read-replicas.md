@@ -33,6 +33,11 @@ The leader seals several hundred batches a second at this load. Passing each on 
 processes that often. So the voters' children ask at most every 10 ms, and everything below moves in those waves.
 Pausing at every level would add that much lag at each, and save nothing.
 
+One request at a time bounds the rate by the size of an answer. At 1 MiB, the children of a follower on a starved machine fell
+13 s behind at the full rate. An answer now starts at 128 KiB, doubles while the child comes back within half a second, and
+halves when it does not. The first cap, 8 MiB, was a trap: links compress only frames up to that size, so a child that was
+far behind got half the speed. It is 4 MiB.
+
 ## Serve first, write later
 
 A replica applies and hands on what it gets from memory, and writes four times a second. Syncing first would put one sync
@@ -45,6 +50,9 @@ Silence finds a dead parent. It does not find one that answers promptly while it
 cycle. Having every replica ask for a fresh head now and then would, but that load on the leader grows with the fleet. So only
 voters with children ask, twice a second, and each answer down the tree says how long ago its sender was known to be up to
 date. That figure chooses parents. No answer to a client depends on it.
+
+A parent can also be up to date and still feed too slowly. Being far behind does not show that, since a new replica is too.
+A replica that is 2 s staler than its parent, and further behind 3 s later, moves and avoids that parent for a minute.
 
 ## Where a client reads
 

@@ -73,8 +73,8 @@ public final class JvmFlags {
         List<String> flags = new ArrayList<>(required());
         flags.addAll(List.of(
                 // A heap that grows, or a small metaspace, costs a full collection at each step.
-                "-Xms64m",
-                "-Xmx64m",
+                "-Xms60m",
+                "-Xmx60m",
                 "-Xmn12m",
                 "-XX:MetaspaceSize=64m",
                 "-XX:TrimNativeHeapInterval=5000",

@@ -1,0 +1,62 @@
+# Small nodes
+
+A small node must stay within 200 MiB, and refuse work before it dies of it. It did neither: the leader of a
+1,000-node fleet ran out of heap in three runs of four, and a voter reached 202 MiB.
+
+## Finding it
+
+The fleet was not needed. Five small voters on one machine and `bench onsale --rate 2000 --connect` have the same 400
+clients, and a crowd 60 times as large. The leader died of that crowd within 30 s. Its heap, by owner:
+
+| | Before the crowd | At its death |
+|---|---|---|
+| **JRaft's pools of send buffers** | 4.4 MiB | **26.4 MiB** |
+| The index's recent events | 7.2 | 7.1 |
+| 400 connections | about 4 | about 4 |
+| Pages for subscribers | 0 | 4.3 |
+| All | 33.0 | 64.9 |
+
+JRaft keeps a pool of buffers for each thread that sends. A buffer never shrinks, so in time each is as large as the largest
+message that it has held, and every rush ratchets the pools up. That is the growth that had looked like a leak.
+**The pools are now off,** which costs one allocation a message.
+
+Wrong guesses: connections, subscribers, waiting calls, and the audit's pages. Each had a budget that held.
+
+## A budget is not enough
+
+Every budget lets one piece of work through however large it is, and a piece is held many times on its way. Tests that
+were written to kill a small node found these, and each now follows the heap:
+
+| | Was | On 60 MiB |
+|---|---|---|
+| A batch | 2 MiB | 116 KiB |
+| Messages on their way to a slow follower | 33, of any size | 2, once 2.4 MiB are unanswered |
+| A request | 8 MiB, held a dozen times | 1.4 MiB, which fits the largest event. More is Refused. |
+| A page of events | 2 MiB | 256 KiB |
+| Copies of entries for a replica's children | one each | 3.6 MiB in all; the children take turns |
+
+An oversized request is Refused and not Invalid. Invalid is final, and an earlier copy may have committed through a larger node.
+
+The other way is to watch the heap and shed when it is full. With the serial collector its live size is known only after
+a full collection, when it is too late, and the buffers above were not work that shedding would have freed.
+
+## Outside the heap
+
+| In the same crowd | The leader's peak |
+|---|---|
+| Each connection reads into a buffer of up to 64 KiB, and keeps it for half a message | 220 MiB |
+| Up to 8 KiB | 200 MiB |
+| And Netty keeps no pool | **192 MiB** |
+
+The buyers' waits were the same with and without the pool. No gain came from turning off the JDK's class archive or its
+relocation. Compiling later saved 3 MiB and was left out, since a replica's code gets few calls as it is.
+
+That was with 64 MiB of heap, down from 68. Beside the heap lie classes (32 MiB), the code of the JVM and RocksDB (32), malloc
+(25), the stacks of 120 to 150 threads (11 to 14) and compiled code (10). Over 13 minutes at 2,000 appends a second the live heap
+stayed below 30 MiB, but the whole crept from 183 to 195 MiB, mostly in malloc. Five of those crowds in a row took it to 202.
+So the heap is now 60 MiB.
+
+## What remains
+
+The serial collector stops a small leader for about 55 ms every 8 s at 2,000 appends a second. That is close to 1% of the
+time, so the p99 of such a cluster moves between 12 and 50 ms from one run to the next (22 runs).
