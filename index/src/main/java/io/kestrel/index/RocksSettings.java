@@ -67,6 +67,8 @@ final class RocksSettings implements AutoCloseable {
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setMaxManifestFileSize(16 * MIB)
                 .setAllowFAllocate(false)
+                // A merge has such a buffer for each of its runs, beside the cache.
+                .setCompactionReadaheadSize(Math.clamp(options.cacheBytes() / 64, 64 << 10, 2 * MIB))
                 // Nothing goes through the memtable.
                 .setWriteBufferSize(MIB)
                 .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
