@@ -52,9 +52,10 @@ class BenchCommandTest {
         assertThat(result.has("p99Ms") && result.has("peers")).isTrue();
     }
 
-    @Test
-    void overloadKillsTheLeaderInMidRush() throws IOException {
-        JsonNode result = bench("overload --scale 0.002 --rate 20 --warm-up 1 --seconds 1");
+    @ParameterizedTest
+    @ValueSource(strings = {"overload", "overload --bare"})
+    void overloadKillsTheLeaderInMidRush(String scenario) throws IOException {
+        JsonNode result = bench(scenario + " --scale 0.002 --rate 20 --warm-up 1 --seconds 1");
 
         assertThat(result.get("electionsAfterKill").asInt()).isPositive();
         assertThat(result.has("shareOfPeak") && result.has("recoverySeconds")).isTrue();
