@@ -21,7 +21,7 @@ final class Throttle {
     private static final long DRIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long OVERTAKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final int GROWTH = 8;
+    private static final int LEAST_GROWTH = 8;
     private static final int CALM_INTERVALS_TO_LIFT = 10;
     private static final int KINDS = Call.Kind.values().length;
 
@@ -116,9 +116,15 @@ final class Throttle {
             // Every place may be taken by a loser that waits for its turn, and only another call can show that.
             if (!waiting.isEmpty()) startOldest(nowNanos);
         } else if (heldBack) {
-            limit = (int) Math.min(NO_LIMIT, (long) limit + (queueNanos < TOLERATED_NANOS / 10 ? limit : GROWTH));
+            limit = (int) Math.min(NO_LIMIT, limit + growth(queueNanos));
         }
         release(nowNanos);
+    }
+
+    /** In proportion to the room that is left, or a client with much to send would stay choked long after a hiccup. */
+    private long growth(long queueNanos) {
+        if (queueNanos < TOLERATED_NANOS / 10) return limit;
+        return Math.max(LEAST_GROWTH, limit * (TOLERATED_NANOS - queueNanos) / TOLERATED_NANOS / 2);
     }
 
     private void watchForOverload(long nowNanos) {

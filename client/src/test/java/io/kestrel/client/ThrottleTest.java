@@ -116,6 +116,16 @@ class ThrottleTest {
     }
 
     @Test
+    void aBusyClientSoonRegainsItsRateThoughAnswersAreNotAtTheirQuickest() {
+        congest();
+        offer(50_000);
+
+        for (int interval = 0; interval < 15; interval++) answerAllAfter(30);
+
+        assertThat(sent).hasSizeGreaterThan(1_000);
+    }
+
+    @Test
     void aCallWhoseTimeIsNearlyUpIsNotSent() {
         congest();
         offer(100);
