@@ -122,7 +122,12 @@ final class Database implements IndexStore {
 
     @Override
     public SortedFile newFile(String name) {
-        return new TableFile(IndexFolder.staging(folder).resolve(name), settings);
+        return new TableFile(IndexFolder.staging(folder).resolve(name), settings.newFiles, settings.database);
+    }
+
+    @Override
+    public SortedFile newPostingsFile(String name) {
+        return new TableFile(IndexFolder.staging(folder).resolve(name), settings.newFiles, settings.freshPostings);
     }
 
     @Override

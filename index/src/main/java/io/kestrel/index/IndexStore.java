@@ -46,6 +46,11 @@ interface IndexStore extends AutoCloseable {
 
     SortedFile newFile(String name);
 
+    /** A new file that every look-up will ask, until it is merged with others. */
+    default SortedFile newPostingsFile(String name) {
+        return newFile(name);
+    }
+
     /** Makes all of the files part of the store, or none. After a failure only {@link #reopen} tells which. */
     void ingest(List<String> files);
 

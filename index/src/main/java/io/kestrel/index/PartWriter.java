@@ -93,7 +93,7 @@ final class PartWriter implements AutoCloseable {
 
     private List<String> writeSlice(MemoryPart part, PostingFiles postings, int slice, int slices)
             throws RocksDBException {
-        try (var file = database.newFile("postings-" + slice + ".sst")) {
+        try (var file = database.newPostingsFile("postings-" + slice + ".sst")) {
             postings.write(slice, slices, file);
             if (slice == slices - 1 && !hasKeysApart(part)) writeKeys(part, file, file);
             List<String> written = new ArrayList<>();

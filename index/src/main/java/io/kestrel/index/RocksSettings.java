@@ -36,6 +36,9 @@ final class RocksSettings implements AutoCloseable {
     private final long compactionBytesPerSecond;
 
     final Options database;
+    /** For a flush's postings. Every look-up asks each such file, and a filter in one piece answers in half the time. */
+    final Options freshPostings;
+
     final EnvOptions newFiles;
     final IngestExternalFileOptions ingestion;
     final ReadOptions reads;
@@ -45,10 +48,11 @@ final class RocksSettings implements AutoCloseable {
         NativeLibrary.load();
         compactionBytesPerSecond = options.compactionBytesPerSecond();
         compactionRate = own(new RateLimiter(compactionBytesPerSecond, RATE_REFILL_MICROS));
+        BlockBasedTableConfig format = tableFormat(options);
         database = own(new Options())
                 .setCreateIfMissing(true)
                 .setMergeOperator(own(new StringAppendOperator("")))
-                .setTableFormatConfig(tableFormat(options))
+                .setTableFormatConfig(format)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(tiering())
@@ -75,6 +79,10 @@ final class RocksSettings implements AutoCloseable {
                 .setStatsDumpPeriodSec(0)
                 .setMaxLogFileSize(MIB)
                 .setKeepLogFileNum(2);
+        // A filter that did not fit a shard of the cache would be read anew for each look-up.
+        if (options.cacheBytes() >= 4 * options.partBytes())
+            format.setIndexType(IndexType.kBinarySearch).setPartitionFilters(false);
+        freshPostings = own(new Options(database)).setTableFormatConfig(format);
         newFiles = own(new EnvOptions()).setBytesPerSync(WRITE_BACK_BYTES);
         ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
         reads = own(new ReadOptions());

@@ -2,6 +2,8 @@ package io.kestrel.index;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
@@ -11,9 +13,9 @@ final class TableFile implements SortedFile {
     private final SstFileWriter writer;
     private boolean opened;
 
-    TableFile(Path path, RocksSettings settings) {
+    TableFile(Path path, EnvOptions writing, Options format) {
         this.path = path;
-        this.writer = new SstFileWriter(settings.newFiles, settings.database);
+        this.writer = new SstFileWriter(writing, format);
     }
 
     @Override

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamageTest {
     @TempDir
@@ -79,10 +81,13 @@ class DamageTest {
         }
     }
 
-    @Test
-    void aFlipInAnyByteOfATableIsFoundItsFilterToo() throws IOException {
+    /** The filter is in one piece with the larger cache, and cut up with the smaller. */
+    @ParameterizedTest
+    @ValueSource(longs = {1 << 20, 1 << 17})
+    void aFlipInAnyByteOfATableIsFoundItsFilterToo(long cacheBytes) throws IOException {
         Path folder = root.resolve("small");
-        try (var index = open(folder)) {
+        IndexOptions options = IndexOptions.TINY.withMemoryBytes(512 << 10).withCacheBytes(cacheBytes);
+        try (var index = EventIndex.open(folder, options, () -> Long.MAX_VALUE)) {
             index.add(history.batches.getFirst());
         }
         assertThat(Scrubber.damagedFilesIn(folder)).isEmpty();
