@@ -46,5 +46,24 @@ the steps below. In between, at a load average of 110 and with most of those ste
   From standing to winning went from about 54 ms to about 20.
 - The new leader then spent 30 ms or more on its first send, loading classes and opening connections. Followers now do both beforehand.
 
+**The second look.** At a tenth of the peak on 8 cores that nodes and buyers share, a polite stop took 144 to 182 ms. Stamps at each step showed
+that the election was under half of that. The rest was the wait for the first append to reach the new leader (40 to 130 ms), and code that had
+never run there: the successor had not even loaded the class `Append`. And the successor was always the node that had just restarted.
+
+- The old leader serves until the hand-over begins, and then names its successor in every reply. Clients go straight there.
+- A candidate takes appends and resolves them while the votes are counted. They wait in the commit loop's inbox, and are refused if it loses.
+  Findings speak only of committed events, so it does not matter who led when they were made.
+- Of the voters that keep up, the one that has run longest succeeds. It also stands first when logs are equal.
+- JRaft's classes really are loaded beforehand. It is compiled without nests, so the first attempt had loaded only the outer ones.
+
+FIGURES
+
+Two things did not pay. Taking 2,000 made-up appends through a scratch sequencer at start, to warm it, gave 48 to 127 ms against 35 to 110 without,
+in alternating runs of five stops on two machines. And after a kill, 80 to 140 ms pass before the kernel closes the dead process's sockets, which
+nothing of ours can shorten.
+
+**A leader with slow links** first gave way once, to anybody. Review showed that it could be elected again and then stay for good, and that where all
+links are slow every node would cause an election. Followers now report whether a quorum answers them promptly, and it gives way only to such a one.
+
 **Not done.** Clients wait out the full 600 ms for a frozen leader. A timeout that adapts to measured pauses could shorten that, at the price of
 elections that we could not explain.
