@@ -7,7 +7,9 @@ import io.kestrel.protocol.loop.NappingIo;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -42,16 +44,21 @@ public final class Transport implements AutoCloseable {
 
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoopGroup loops;
+    private final EventLoopGroup acceptor;
 
     public interface Binding<T> {
         T bind() throws IOException;
     }
 
     public Transport(String name, int threads) {
-        loops = new MultiThreadIoEventLoopGroup(
-                threads,
-                new DefaultThreadFactory(name, true),
-                NappingIo.around(epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
+        IoHandlerFactory io = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        loops = new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), NappingIo.around(io));
+        acceptor = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name + "-acceptor", true), io);
+    }
+
+    /** For a listener whose connections come by the thousand, and must not wait for a turn of a busy loop. */
+    public EventLoopGroup acceptor() {
+        return acceptor;
     }
 
     public EventLoopGroup loops() {
@@ -89,12 +96,12 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    /** Opens and closes a socket that connects to nothing. */
-    public void loadSocketCode() {
+    /** Opens and closes a socket that connects to nothing. Call it on one of the loops. */
+    public void rehearseASocket(EventLoop loop) {
         Channel unused = epoll ? new EpollSocketChannel() : new NioSocketChannel();
-        loops.register(unused).syncUninterruptibly();
+        loop.register(unused);
         sinceArrival(unused);
-        unused.close().syncUninterruptibly();
+        unused.close();
     }
 
     public EventExecutor currentLoop() {
@@ -130,6 +137,7 @@ public final class Transport implements AutoCloseable {
 
     @Override
     public void close() {
+        acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
 }

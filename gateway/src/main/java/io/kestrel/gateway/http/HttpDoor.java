@@ -45,7 +45,7 @@ public final class HttpDoor implements AutoCloseable {
         var open = new Entrance(entrance.lobby(), null, Tokens.notAskedFor());
         Rehearsal.run(transport, channel -> equip(channel, open, desk, router));
         ServerBootstrap server = new ServerBootstrap()
-                .group(transport.loops())
+                .group(transport.acceptor(), transport.loops())
                 .channelFactory(transport.listeners(entrance.lobby()))
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, Transport.BACKLOG)

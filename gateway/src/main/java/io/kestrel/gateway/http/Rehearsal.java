@@ -15,6 +15,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
@@ -67,12 +68,12 @@ final class Rehearsal {
         for (EventExecutor loop : loops) {
             shares.add(loop.submit(() -> {
                 for (int i = 0; i < REQUESTS / loops.size(); i++) {
+                    transport.rehearseASocket((EventLoop) loop);
                     ask(equip);
                     answer(ANSWERS.get(i % ANSWERS.size()));
                 }
             }));
         }
-        transport.loadSocketCode();
         shares.forEach(Future::syncUninterruptibly);
     }
 
