@@ -33,7 +33,6 @@ final class ClusterRoute extends Route {
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
     private final Throttle throttle;
-    private final boolean shedsExcess;
     private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
@@ -56,8 +55,7 @@ final class ClusterRoute extends Route {
             int mostCalls,
             boolean shedsExcess) {
         super(loop, credentials, mostCalls);
-        this.throttle = new Throttle(this::dispatch, this::shed);
-        this.shedsExcess = shedsExcess;
+        this.throttle = new Throttle(this::dispatch, this::shed, shedsExcess);
         this.members = new Members(this, seeds);
         this.history = history;
         this.decider = new Decider(new WholeReads(this, true), loop::later, loop.eventLoop, mostCalls);
@@ -65,7 +63,7 @@ final class ClusterRoute extends Route {
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
     boolean refusesNewCalls() {
-        return shedsExcess && throttle.refusesNewCall();
+        return throttle.refusesNewCall();
     }
 
     @Override

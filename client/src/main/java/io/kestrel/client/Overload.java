@@ -21,6 +21,7 @@ final class Overload {
 
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final double BEARABLE_DEMAND = 1.25;
+    private static final double HEAVY_DEMAND = 2;
     private static final int LEAST_GROWTH = 32;
     private static final int LEAST_WAITING = 4;
 
@@ -32,6 +33,7 @@ final class Overload {
     private boolean inGrace;
     private long outageNanos;
     private boolean lasting;
+    private boolean heavy;
     private int mostWaiting;
     private volatile boolean full;
 
@@ -70,7 +72,9 @@ final class Overload {
 
         if (lasting) {
             if (nanos >= REVIEW_NANOS) {
-                lasting = arrivals + refusals.get() > BEARABLE_DEMAND * served;
+                long demand = arrivals + refusals.get();
+                lasting = demand > BEARABLE_DEMAND * served;
+                heavy = served > 0 && demand > HEAVY_DEMAND * served;
                 restartWatch(backlog, nowNanos);
             }
         } else if (oldest == null) {
@@ -83,6 +87,17 @@ final class Overload {
         }
         mostWaiting = Math.max(LEAST_WAITING, started);
         onQueueChanged(waiting);
+    }
+
+    /**
+     * How many of the oldest to refuse now. They joined while it might still have been a burst, and would take seconds to
+     * serve. Half go at a time, since so many answers at once would stall the client.
+     */
+    int takeSurplus(int waiting) {
+        int surplus = heavy ? Math.max(0, waiting / 2 - mostWaiting) : 0;
+        // They leave the backlog without having been served.
+        backlogThen -= surplus;
+        return surplus;
     }
 
     /** Even the mildest overload builds such a queue in the end. */

@@ -27,6 +27,7 @@ final class Throttle {
 
     private final Consumer<Call<?>> send;
     private final Consumer<Call<?>> refuse;
+    private final boolean shedsExcess;
     private final Overload overload = new Overload();
     private final Queue<Call<?>> waiting = new ArrayDeque<>();
     private final Queue<Call<?>> appendsInOrder = new ArrayDeque<>();
@@ -46,7 +47,8 @@ final class Throttle {
     private long queueNanosLately;
 
     /** @param refuse gets the calls that have waited too long to be worth sending */
-    Throttle(Consumer<Call<?>> send, Consumer<Call<?>> refuse) {
+    Throttle(Consumer<Call<?>> send, Consumer<Call<?>> refuse, boolean shedsExcess) {
+        this.shedsExcess = shedsExcess;
         this.send = send;
         this.refuse = refuse;
         Arrays.fill(quickestEver, FURTHEST_NANOS);
@@ -103,7 +105,7 @@ final class Throttle {
     void adjust(long nowNanos) {
         boolean heldBack = heldBackLately || !waiting.isEmpty();
         heldBackLately = false;
-        watchForOverload(nowNanos);
+        if (shedsExcess) watchForOverload(nowNanos);
 
         long queueNanos = takeQueueNanos();
         if (queueNanos >= 0 || inFlight == 0) queueNanosLately = Math.max(0, queueNanos);
@@ -136,6 +138,10 @@ final class Throttle {
         if (outage) overload.onOutage(nowNanos);
         overload.review(inFlight, waiting.size(), waiting.peek(), startedLately, nowNanos);
         startedLately = 0;
+        for (int surplus = overload.takeSurplus(waiting.size()); surplus > 0 && !waiting.isEmpty(); surplus--) {
+            Call<?> oldest = waiting.remove();
+            if (!oldest.answer.isDone()) refuse.accept(oldest);
+        }
     }
 
     /** Negative if nothing was answered. */

@@ -20,7 +20,7 @@ class ThrottleTest {
 
     private final Deque<Call<?>> sent = new ArrayDeque<>();
     private final Deque<Call<?>> refused = new ArrayDeque<>();
-    private final Throttle throttle = new Throttle(sent::add, refused::add);
+    private Throttle throttle = new Throttle(sent::add, refused::add, true);
     private long nowNanos;
 
     @BeforeEach
@@ -123,6 +123,28 @@ class ThrottleTest {
         for (int interval = 0; interval < 15; interval++) answerAllAfter(30);
 
         assertThat(sent).hasSizeGreaterThan(1_000);
+    }
+
+    @Test
+    void aShortButHeavyOverloadLosesItsBacklogToo() {
+        congest();
+        run(3 * CAPACITY, 32);
+        assertThat(refused).isNotEmpty().doesNotContainAnyElementsOf(sent);
+
+        run(0, 5);
+
+        assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void withoutSheddingEveryCallGetsItsTurn() {
+        throttle = new Throttle(sent::add, refused::add, false);
+        congest();
+
+        assertThat(run(3 * CAPACITY, 30) + run(0, 70)).isZero();
+
+        assertThat(refused).isEmpty();
+        assertThat(sent).isEmpty();
     }
 
     @Test
