@@ -72,7 +72,9 @@ final class Gate {
         if (usedUp || resting) return;
 
         int waitingNow = waiting.size();
-        if (waves.applyTo(waitingNow)) rest(waves.restNanos(), this::wave);
+        // A gate that sales have widened already is past its start, and must not be narrowed for a hiccup.
+        boolean starting = waves.haveBegun() || width < Waves.CROWD;
+        if (starting && waves.applyTo(waitingNow)) rest(waves.restNanos(), this::wave);
         else if (looked) admit(width);
         else rest(LOOK_NANOS, () -> looked = waiting.size() - waitingNow < 2);
     }

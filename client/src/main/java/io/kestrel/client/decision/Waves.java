@@ -27,9 +27,14 @@ final class Waves {
         return begun < WAVES && waiting >= CROWD;
     }
 
+    boolean haveBegun() {
+        return begun > 0;
+    }
+
     /** The first rest takes the clients out of step, and later ones keep them so. */
     long restNanos() {
-        return (begun == 0 ? 0 : REST_NANOS / 2) + ThreadLocalRandom.current().nextLong(REST_NANOS);
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        return haveBegun() ? random.nextLong(REST_NANOS * 3 / 4, REST_NANOS * 5 / 4) : random.nextLong(REST_NANOS);
     }
 
     /** Begins a wave, and returns its size. */
