@@ -42,3 +42,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A node that returned under load opened its HTTP port with none of that code loaded, and every waiting client arrived at once. It now rehearses a request 300 times first. No test can hold it to a time; the rehearsal checks its own answers at each start.
 - With zeros from the start of a record to the end of a page of its manifest, RocksDB opened without a word, lacked the postings of the flushes in between, and wrote a sound manifest that hid this from the scrubber. The manifest is now checked before it is opened. `PowerLossTest.zerosInPlaceOfOneFlushInTheManifestAreNotSkipped`
 - A node whose HTTP loops had fallen behind served every request that still had a moment left, so the queue stood at the longest timeout and callers with short ones were seconds late. A standing queue is now shed. `HttpAppendTest.aQueueThatStandsInTheSocketsIsShedAndWhatIsShedIsNotApplied`
+- A flush that failed at its very last read of the files, as it does when the process is out of file descriptors, added its postings to the stubs again when it was retried. Counts were then too high, which can mean a false conflict. That read now comes first. Found by review. `StubsTest.aFlushThatFailsAtItsLastReadIsCountedOnce`

@@ -118,10 +118,13 @@ final class Flusher {
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
+            // This read may fail and bring us back here. What follows must happen only once, or stubs would count
+            // double.
+            KeyHorizon horizon = horizonAfter(frozen.part());
             // A node that is far behind has no readers, and no time to prepare for them.
             files.stubs.update(frozen, files.seenTerms, memory.partsToFlush() == 1);
             files.seenTerms.addAll(frozen.part().terms);
-            memory.flushed(horizonAfter(frozen.part()));
+            memory.flushed(horizon);
             ingestInDoubt = false;
             return true;
         });

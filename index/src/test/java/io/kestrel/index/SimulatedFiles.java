@@ -26,6 +26,12 @@ final class SimulatedFiles implements HandOverSimulation.Medium {
     private final Map<String, List<Change>> newFiles = new ConcurrentHashMap<>();
     private volatile boolean full;
     private boolean losesTheFirstFile;
+    private boolean failsTheNextScan;
+
+    /** A passing shortage, which is no damage. */
+    void failTheNextScan() {
+        failsTheNextScan = true;
+    }
 
     /** A store that lies, to show that the checks notice. */
     SimulatedFiles losingTheFirstFile() {
@@ -75,6 +81,10 @@ final class SimulatedFiles implements HandOverSimulation.Medium {
 
         @Override
         public <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan) {
+            if (failsTheNextScan) {
+                failsTheNextScan = false;
+                throw new UncheckedIOException(new IOException("Too many open files"));
+            }
             try {
                 return scan.over(new Place(firstKey));
             } catch (RocksDBException e) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.IndexFiles.Tail;
 import io.kestrel.log.ChainHead;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -23,6 +26,32 @@ class StubsTest {
         stubs.offer(tail);
 
         assertThat(stubs.get(FAN, 20)).isNull();
+    }
+
+    @Test
+    void aFlushThatFailsAtItsLastReadIsCountedOnce() {
+        var medium = new SimulatedFiles();
+        var history = new History(ChainHead.EMPTY);
+        var random = new Random(1);
+        var options = IndexOptions.TINY.withFlushAge(Duration.ofNanos(1));
+        try (EventIndex index =
+                EventIndex.openWithoutFlushing(medium.open(options), options, () -> Long.MAX_VALUE, ChainHead.EMPTY)) {
+            Event sale = Event.of("Sold", "fan:ada");
+            index.add(history.append("order", sale, sale, sale));
+            assertThat(index.flusher().flushOne(random, files -> {
+                        index.database().ingest(files);
+                        medium.failTheNextScan();
+                    }))
+                    .isFalse();
+
+            for (int i = 0; index.view().memoryStart() < 3; i++) {
+                assertThat(index.flusher().flushOne(random)).isTrue();
+                index.add(history.append("other-" + i, Event.of("Other")));
+            }
+
+            assertThat(index.view().count(Query.tagged("fan:ada"), 0, Long.MAX_VALUE))
+                    .isEqualTo(3);
+        }
     }
 
     @Test
