@@ -34,7 +34,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A leader behind links with a round trip of half a second kept its majority, and so its office, while nearly every append missed its deadline. A leader that no majority has answered within a fifth of the election timeout, for six timeouts, now hands over once. `FailoverTest.aLeaderWhoseLinksAreSlowGivesWay`
 - A read replica would start on a folder that a restore had written to, and could then never mend its log. `ReplicaFileTest`.
 - A leader with slow links gave way only once, so if it was elected again it stayed for good; and where every link was slow, or every machine busy, each node caused one needless election. Followers now say whether a majority answers them promptly, and a slow leader gives way whenever one does. Found in review. `FailoverTest.aSlowLeaderThatIsElectedAgainGivesWayAgain`, `whereEveryLinkIsSlowTheLeaderStays`
-- With the cores full, the Java client answered seconds after a deadline, because its one thread kept the deadlines behind all its other work. A caller that blocks now keeps its own, and gets Unknown 250 ms after it. `AppendTest.deadlinesAreKeptWhileTheClientsOwnThreadIsHeldUp`
+- With the cores full, the Java client answered seconds after a deadline, because its one thread kept the deadlines behind all its other work. A timer elsewhere now answers Unknown 250 ms after the deadline. `AppendTest.deadlinesAreKeptWhileTheClientsOwnThreadIsHeldUp`
 - With the cores full, HTTP requests lay unread for up to 7 s in the sockets of a node that had just started, and then got their whole timeout. The deadline now runs from the kernel's time of arrival, an overdue request is refused unparsed, and HTTP has up to four times as many threads. `HttpAppendTest.anAppendWhoseDeadlinePassedWhileItLayUnreadIsRefused`
 - An old segment swapped for another log's was served until the scrubber reached it. Every read is now held against a checksum that is tied to the hash chain. `SwappedSegmentTest`, `HealingTest.segmentsOverwrittenUnderARunningNodeAreNeverServed`
 - A break in the chain that was seen as the log opened outlived the setting aside of what caused it, so the node never became ready again. `HealingTest.aLastSegmentFromAnotherHistoryIsNeverServed`

@@ -21,7 +21,8 @@ import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * The calls of {@link KestrelClient}, which describes them, without blocking. Futures complete on the client's event
- * loop, so what depends on them must not block either.
+ * loop, so what depends on them must not block either. The exception is an append that was made on another thread, and whose
+ * deadline the loop is too busy to keep: the JDK's timer answers that.
  */
 public final class AsyncClient {
     private final ClusterRoute route;
@@ -41,7 +42,8 @@ public final class AsyncClient {
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
         if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(Route.OVERLOADED));
-        return route.append(group, deadlineNanos());
+        CompletableFuture<List<AppendResult>> answers = route.append(group, deadlineNanos());
+        return route.loop.eventLoop.inEventLoop() ? answers : Backstop.limitAppend(answers, group, timeout);
     }
 
     /** This future fails only if the decision's own rule throws. */

@@ -22,12 +22,6 @@ final class Backstop {
     private Backstop() {}
 
     /** The caller's own thread keeps the time. */
-    static List<AppendResult> awaitAppend(
-            CompletableFuture<List<AppendResult>> answers, Group group, Duration timeout) {
-        if (!arrives(answers, timeout)) answers.complete(unknown(group));
-        return Loop.await(answers);
-    }
-
     static <T> T awaitRead(CompletableFuture<T> answer, Duration timeout) {
         if (!arrives(answer, timeout)) answer.completeExceptionally(Failures.unavailable(REASON));
         return Loop.await(answer);

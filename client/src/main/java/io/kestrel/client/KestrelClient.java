@@ -58,7 +58,7 @@ public final class KestrelClient implements AutoCloseable {
 
     /** One answer for each member. */
     public List<AppendResult> append(Group group) {
-        return Backstop.awaitAppend(async.append(group), group, timeout);
+        return Loop.await(async.append(group));
     }
 
     /** Reads what the decision needs, runs its rule, and appends on the condition that nothing relevant has changed. */

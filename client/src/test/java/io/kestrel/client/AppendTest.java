@@ -89,6 +89,7 @@ class AppendTest {
             client.async().executor().execute(released.orTimeout(60, TimeUnit.SECONDS)::join);
 
             assertThat(client.append(SALE)).isInstanceOf(Unknown.class);
+            assertThat(client.async().append(SALE).join()).isInstanceOf(Unknown.class);
             assertThat(node.append(SALE, timeout).join()).isInstanceOf(Unknown.class);
             assertThatThrownBy(() -> client.count(Query.ALL)).isInstanceOf(UnavailableException.class);
 

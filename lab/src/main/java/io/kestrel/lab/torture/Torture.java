@@ -75,6 +75,7 @@ public final class Torture {
             }
             progress.accept("The load has ended. Every fault must be healed now.");
             workload.settle(TIME_TO_SETTLE);
+            progress.accept(workload.describePace());
             workload.awaitSubscribers(TIME_TO_SETTLE);
             workload.recordLogs(TIME_TO_SETTLE);
         }
@@ -109,6 +110,7 @@ public final class Torture {
             Duration patience = whole ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
             narrator.accept("settling every call");
             workload.settle(patience);
+            narrator.accept(workload.describePace());
             workload.awaitSubscribers(patience);
             if (whole) nemesis.damageUnread();
             narrator.accept("reading every node's log");

@@ -21,7 +21,7 @@ interface Door {
 
     List<AppendResult> append(Group group, Duration timeout);
 
-    /** Does what must come before an append's time begins. A node learns of no deadline until TLS has been set up. */
+    /** Waits for whatever of the run's own stands in an append's way, before its time begins. */
     default BiFunction<Group, Duration, List<AppendResult>> prepareToAppend() {
         return this::append;
     }

@@ -26,7 +26,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt on one node over HTTP. It waits well past the deadline, so that it is the node that must keep it. */
 final class HttpDoor implements Door {
@@ -38,6 +37,10 @@ final class HttpDoor implements Door {
     private final Deque<HttpLine> idle = new ConcurrentLinkedDeque<>();
     /** A handshake costs this process milliseconds, and hundreds at once would hold up every other errand. */
     private final Semaphore handshaking = new Semaphore(1, true);
+
+    private interface Source {
+        HttpLine line(Duration patience) throws IOException;
+    }
 
     HttpDoor(String node, String address, Keyring keys) {
         this.node = node;
@@ -57,26 +60,21 @@ final class HttpDoor implements Door {
 
     @Override
     public List<AppendResult> append(Group group, Duration timeout) {
-        return append(null, group, timeout);
+        return append(awaitTurn(), group, timeout);
     }
 
     @Override
     public BiFunction<Group, Duration, List<AppendResult>> prepareToAppend() {
-        if (!keys.isSecure()) return this::append;
-        try {
-            HttpLine line = borrow(OVERTIME);
-            return (group, timeout) -> append(line, group, timeout);
-        } catch (IOException neverSent) {
-            return (group, _) -> group.answerAll(new AppendResult.Refused(neverSent.toString(), Duration.ZERO));
-        }
+        Source source = awaitTurn();
+        return (group, timeout) -> append(source, group, timeout);
     }
 
-    private List<AppendResult> append(@Nullable HttpLine line, Group group, Duration timeout) {
+    private List<AppendResult> append(Source source, Group group, Duration timeout) {
         boolean alone = group.members().size() == 1 && group.shared().clauses().isEmpty();
         try {
             JsonNode answer = alone
-                    ? post(line, "append", HttpBodies.append(group.members().getFirst()), timeout)
-                    : post(line, "group", HttpBodies.group(group), timeout);
+                    ? post(source, "append", HttpBodies.append(group.members().getFirst()), timeout)
+                    : post(source, "group", HttpBodies.group(group), timeout);
             if (!answer.has("results")) return group.answerAll(HttpBodies.toAppendResult(answer));
             return answer.get("results")
                     .valueStream()
@@ -92,7 +90,7 @@ final class HttpDoor implements Door {
     @Override
     public ReadResult read(Read read, Duration timeout) {
         try {
-            return HttpBodies.toReadResult(requireSuccess(post(null, "read", HttpBodies.read(read), timeout)));
+            return HttpBodies.toReadResult(requireSuccess(post(awaitTurn(), "read", HttpBodies.read(read), timeout)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -103,8 +101,8 @@ final class HttpDoor implements Door {
         String reach = consistency instanceof Consistency.AtLeast(Position position) ? "&atLeast=" + position : "";
         try {
             String parameters = "&key=" + URLEncoder.encode(key, StandardCharsets.UTF_8) + reach;
-            JsonNode answer =
-                    requireSuccess(send(null, "GET", target("lookup", parameters, timeout), new byte[0], timeout));
+            JsonNode answer = requireSuccess(
+                    send(awaitTurn(), "GET", target("lookup", parameters, timeout), new byte[0], timeout));
             return new KeyLookup(
                     HttpBodies.position(answer, "head"),
                     answer.get("committed").asBoolean() ? HttpBodies.toCommitted(answer) : null);
@@ -128,21 +126,22 @@ final class HttpDoor implements Door {
         while (idle.poll() instanceof HttpLine line) line.close();
     }
 
-    private JsonNode post(@Nullable HttpLine line, String route, Object body, Duration timeout) throws IOException {
-        return send(line, "POST", target(route, "", timeout), HttpBodies.JSON.writeValueAsBytes(body), timeout);
+    private JsonNode post(Source source, String route, Object body, Duration timeout) throws IOException {
+        return send(source, "POST", target(route, "", timeout), HttpBodies.JSON.writeValueAsBytes(body), timeout);
     }
 
     private static String target(String route, String parameters, Duration timeout) {
         return "/v1/" + route + "?timeoutMillis=" + timeout.toMillis() + parameters;
     }
 
-    private JsonNode send(@Nullable HttpLine ready, String method, String target, byte[] body, Duration timeout)
+    private JsonNode send(Source source, String method, String target, byte[] body, Duration timeout)
             throws IOException {
         Duration patience = timeout.plus(OVERTIME);
-        HttpLine line = ready != null ? ready : borrow(patience);
+        HttpLine line = source.line(patience);
         try {
             JsonNode answer = HttpBodies.JSON.readTree(line.ask(method, target, body, patience));
-            idle.push(line);
+            if (line.isLastAnswer()) line.close();
+            else idle.push(line);
             return answer;
         } catch (IOException e) {
             line.close();
@@ -152,20 +151,24 @@ final class HttpDoor implements Door {
         }
     }
 
-    private HttpLine borrow(Duration patience) throws IOException {
-        if (idle.poll() instanceof HttpLine used) return used;
-        if (!keys.isSecure()) return HttpLine.open(address, keys, patience);
+    /** Waits only for this process's own earlier handshakes. Whatever involves the node is left to the source, and timed. */
+    private Source awaitTurn() {
+        boolean hasTurn = keys.isSecure() && idle.isEmpty() && takeTurn();
+        return patience -> {
+            try {
+                return idle.poll() instanceof HttpLine used ? used : HttpLine.open(address, keys, patience);
+            } finally {
+                if (hasTurn) handshaking.release();
+            }
+        };
+    }
+
+    private boolean takeTurn() {
         try {
-            if (!handshaking.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS))
-                throw new ConnectException("earlier handshakes have not ended");
+            return handshaking.tryAcquire(OVERTIME.toNanos(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new IOException("interrupted", e);
-        }
-        try {
-            return idle.poll() instanceof HttpLine used ? used : HttpLine.open(address, keys, patience);
-        } finally {
-            handshaking.release();
+            return false;
         }
     }
 

@@ -23,6 +23,7 @@ final class HttpLine implements Closeable {
     private final Socket socket;
     private final InputStream in;
     private final String headers;
+    private boolean lastAnswer;
 
     private HttpLine(Socket socket, String headers) throws IOException {
         this.socket = socket;
@@ -58,10 +59,16 @@ final class HttpLine implements Closeable {
 
         int length = -1;
         for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+            lastAnswer |= line.equalsIgnoreCase("Connection: close");
             if (line.toLowerCase(Locale.ROOT).startsWith(LENGTH))
                 length = Integer.parseInt(line.substring(LENGTH.length()).strip());
         }
         return length < 0 ? readChunks() : read(length);
+    }
+
+    /** Whether the node has said that it closes this connection. */
+    boolean isLastAnswer() {
+        return lastAnswer;
     }
 
     @Override

@@ -18,12 +18,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
-/** All the clients of one run. Each errand has a virtual thread, and starts on time whether or not others are stuck. */
+/** All the clients of one run. Each errand has a virtual thread, and is started whether or not others are stuck. */
 public final class Workload implements AutoCloseable {
     /** Beyond this many errands a second, more varied ones would only conflict; the rest are plain purchases. */
     private static final int MOST_VARIED_RATE = 1_500;
@@ -47,6 +48,9 @@ public final class Workload implements AutoCloseable {
     private final AtomicInteger errandsUnderWay = new AtomicInteger();
     private final AtomicInteger subscribersUnderWay = new AtomicInteger();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final LongAdder errandsDue = new LongAdder();
+    private final LongAdder errandsStarted = new LongAdder();
+    private final LongAdder errandsHeldBack = new LongAdder();
     private volatile boolean running = true;
 
     public Workload(List<Target> targets, Keyring keys, int rate, HistoryWriter history, Dice dice) {
@@ -93,6 +97,13 @@ public final class Workload implements AutoCloseable {
 
     public long commits() {
         return calls.commits();
+    }
+
+    /** How much of the load was really offered, once it has settled. */
+    public String describePace() {
+        long skipped = errandsDue.sum() - errandsStarted.sum() - errandsHeldBack.sum();
+        return "of %,d errands due, %,d started, %,d were skipped as too many were open, and %,d were still held back"
+                .formatted(errandsDue.sum(), errandsStarted.sum(), skipped, errandsHeldBack.sum());
     }
 
     /** For membership changes and other things that are no part of the history. */
@@ -178,10 +189,12 @@ public final class Workload implements AutoCloseable {
         errandsUnderWay.incrementAndGet();
         Thread.ofPlatform().daemon().name("pacer").start(() -> {
             long started = 0;
+            long due = 0;
             for (long origin = System.nanoTime(); running; LockSupport.parkNanos(500_000)) {
-                long due = (System.nanoTime() - origin) / 1_000 * perSecond / 1_000_000;
+                due = (System.nanoTime() - origin) / 1_000 * perSecond / 1_000_000;
                 for (; started < due && !isBehindWithItsOwnWork(); started++) {
                     if (!room.tryAcquire()) continue;
+                    errandsStarted.increment();
                     Dice own = source.split();
                     spawn(errandsUnderWay, () -> {
                         errand.accept(own);
@@ -189,6 +202,8 @@ public final class Workload implements AutoCloseable {
                     });
                 }
             }
+            errandsDue.add(due);
+            errandsHeldBack.add(due - started);
             errandsUnderWay.decrementAndGet();
         });
     }
