@@ -19,13 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a segment front to back in large pieces, however small its records are. */
 final class ReadAhead implements Closeable {
-    /** Pieces begin at multiples of this, which suits direct I/O with any block size. */
-    private static final int MAX_WINDOW_BYTES = 256 << 10;
+    private static final int LEAST_DIRECT_BYTES = 256 << 10;
+    /**
+     * Pieces begin at multiples of this, which suits direct I/O with any block size. A disk that takes a millisecond to
+     * answer gives only a thousand of them a second, so they are as large as the heap can afford.
+     */
+    private static final int MAX_WINDOW_BYTES =
+            Runtime.getRuntime().maxMemory() < 1 << 30 ? LEAST_DIRECT_BYTES : 1 << 20;
 
     private static final int ALIGNMENT = 4096;
 
     /** Fresh native memory for each piece would cost a page fault for every 4 KiB. */
-    private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(32);
+    private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
 
     private final FileChannel file;
     private final boolean direct;
@@ -55,7 +60,7 @@ final class ReadAhead implements Closeable {
 
     /** Reads the disk itself and leaves nothing in the page cache, where the file system can do that. */
     static ReadAhead pastTheCache(Path segment, LongConsumer onBytesRead) throws IOException {
-        if (!segment.getFileSystem().equals(FileSystems.getDefault()) || Files.size(segment) < MAX_WINDOW_BYTES)
+        if (!segment.getFileSystem().equals(FileSystems.getDefault()) || Files.size(segment) < LEAST_DIRECT_BYTES)
             return of(segment, onBytesRead);
         FileChannel direct = null;
         try {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** On a real disk, with segments large enough for direct I/O. */
 class ReadingInOrderTest {
-    private static final LogOptions OPTIONS = LogOptions.defaults().withSegmentBytes(700_000);
+    private static final LogOptions OPTIONS = LogOptions.defaults().withSegmentBytes(1_200_000);
     private static final int ENTRIES = 600;
 
     private final SplittableRandom random = new SplittableRandom(1);
