@@ -21,7 +21,7 @@ final class Overload {
 
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final double BEARABLE_DEMAND = 1.25;
-    private static final double HEAVY_DEMAND = 2;
+    private static final double HEAVY_DEMAND = 1.6;
     private static final int LEAST_GROWTH = 32;
     private static final int LEAST_WAITING = 4;
 

@@ -88,7 +88,9 @@ final class Throttle {
         quickestEver[kind] = Math.min(quickestEver[kind], nanos);
         nanosLately[kind] += nanos;
         answersLately[kind]++;
-        if (call.kind == Call.Kind.APPEND) discountOvertaken(call.sinceNanos - OVERTAKEN_NANOS);
+        // In a busy leader appends pass each other anyway, since those that need the disk take another way.
+        boolean prompt = nanos - quickestEver[kind] < TOLERATED_NANOS / 2;
+        if (prompt && call.kind == Call.Kind.APPEND) discountOvertaken(call.sinceNanos - OVERTAKEN_NANOS);
     }
 
     /** The call is over, with or without an answer. */
@@ -133,7 +135,7 @@ final class Throttle {
         boolean outage = false;
         for (int kind = 0; kind < KINDS; kind++) {
             if (inFlightOfKind[kind] == 0 || answersLately[kind] > 0) unansweredSinceNanos[kind] = nowNanos;
-            outage |= nowNanos - unansweredSinceNanos[kind] >= OUTAGE_NANOS;
+            outage |= nowNanos - unansweredSinceNanos[kind] >= OUTAGE_NANOS + 2 * queueNanosLately;
         }
         if (outage) overload.onOutage(nowNanos);
         overload.review(inFlight, waiting.size(), waiting.peek(), startedLately, nowNanos);

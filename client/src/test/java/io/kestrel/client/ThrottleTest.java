@@ -164,7 +164,7 @@ class ThrottleTest {
         congest();
         throttle.offer(append(), nowNanos);
         pass(100);
-        answerAllAfter(50);
+        answerAllAfter(30);
 
         offer(100);
 

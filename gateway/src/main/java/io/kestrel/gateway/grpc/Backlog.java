@@ -15,18 +15,27 @@ final class Backlog {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long OVERLOADED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A client with only a few dozen requests waiting is not the cause. Refused, it would just send them again. */
+    private static final int MODEST_BYTES = 24 << 10;
+
+    private static final long UNBOUNDED = Long.MAX_VALUE;
     private static final int LARGE_BYTES = 512 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
     /** @param pinned the history that its requests are for */
-    record Message(Envelope requests, @Nullable UUID pinned, long arrivalNanos, int charge) {}
+    record Message(Envelope requests, @Nullable UUID pinned, long arrivalNanos, int bytes, int charge) {}
 
     private final ArrayDeque<Message> messages = new ArrayDeque<>(4);
     private final Budget.Share room;
+    private long waitingBytes;
     private boolean full;
     private boolean pressed;
     private long pressedSinceNanos;
-    private boolean overflowing;
+
+    /** Set when an overload fills the room. The older half is then refused, so that reading can go on. */
+    private long mostBytes = UNBOUNDED;
+
     private boolean overloaded;
     private long lastExcessNanos;
 
@@ -39,9 +48,11 @@ final class Backlog {
         int charge = messages.isEmpty() ? 0 : bytes + MESSAGE_OVERHEAD_BYTES;
         if (charge == 0 && !full) pressed = false;
         full = charge == 0 ? bytes > LARGE_BYTES : !room.tryHold(charge);
-        messages.add(new Message(requests, pinned, nowNanos, full ? 0 : charge));
+        messages.add(new Message(requests, pinned, nowNanos, bytes, full ? 0 : charge));
+        waitingBytes += bytes;
         if (overloaded && nowNanos - lastExcessNanos > CALM_NANOS) overloaded = false;
-        overflowing = full && charge > 0 && (overloaded || isStillPressed(nowNanos));
+        boolean overflowing = full && charge > 0 && (overloaded || isStillPressed(nowNanos));
+        mostBytes = overflowing ? waitingBytes / 2 : UNBOUNDED;
     }
 
     /** Without room for a second of arrivals, the sign of overload is that the room fills again and again. */
@@ -53,7 +64,7 @@ final class Backlog {
 
     /** If not, flow control must hold the client back. */
     boolean hasRoom() {
-        return !full || isEmpty();
+        return !full || isEmpty() || (mostBytes != UNBOUNDED && waitingBytes <= mostBytes);
     }
 
     boolean isEmpty() {
@@ -71,7 +82,8 @@ final class Backlog {
     boolean isExcess(Message oldest) {
         long newestNanos = messages.getLast().arrivalNanos();
         long mostNanos = overloaded ? OVERLOADED_NANOS : BURST_NANOS;
-        if (!overflowing && newestNanos - oldest.arrivalNanos() <= mostNanos) return false;
+        boolean tooLong = waitingBytes > MODEST_BYTES && newestNanos - oldest.arrivalNanos() > mostNanos;
+        if (!tooLong && waitingBytes <= mostBytes) return false;
         overloaded = true;
         lastExcessNanos = newestNanos;
         return true;
@@ -82,7 +94,8 @@ final class Backlog {
     }
 
     private void drop() {
-        int charge = messages.remove().charge();
-        if (charge > 0) room.release(charge);
+        Message oldest = messages.remove();
+        waitingBytes -= oldest.bytes();
+        if (oldest.charge() > 0) room.release(oldest.charge());
     }
 }

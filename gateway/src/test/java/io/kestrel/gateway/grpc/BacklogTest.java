@@ -12,6 +12,10 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
     private static final int CAPACITY = 10;
 
+    private static final Wire.Request REQUEST = Wire.Request.newBuilder()
+            .setLookUp(Wire.LookUp.newBuilder().setKey("k".repeat(100)))
+            .build();
+
     private final Budget budget = new Budget(16 << 20);
     private Backlog backlog = new Backlog(budget.newShare());
     private long nowNanos;
@@ -54,6 +58,17 @@ class BacklogTest {
     }
 
     @Test
+    void aClientThatAsksLittleIsNotRefusedHoweverLongOthersKeepItWaiting() {
+        for (int second = 0; second < 5; second++) {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            arrive(10);
+        }
+        offer(0, 10);
+
+        assertThat(taken).isEqualTo(50);
+    }
+
+    @Test
     void itsMemoryIsBoundedAndGivenBack() {
         while (backlog.hasRoom()) arrive(1_000);
         assertThat(budget.used()).isBetween(1L, 8L << 20);
@@ -93,8 +108,7 @@ class BacklogTest {
 
     private void arrive(int requests) {
         byte[] message = Wire.Requests.newBuilder()
-                .addAllRequests(Collections.nCopies(
-                        requests, Wire.Request.newBuilder().setId(1).build()))
+                .addAllRequests(Collections.nCopies(requests, REQUEST))
                 .build()
                 .toByteArray();
         backlog.add(new Envelope(message), message.length, null, nowNanos);
