@@ -25,7 +25,9 @@ enum Bug {
             Promise.FRESH_IS_FRESH,
             new Replaced("node.read.FreshHeads", "get", "anyHeadWillDo")),
     SUBSCRIPTION_SKIPS(
-            Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch"));
+            Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch")),
+    /** A client's own deadline would hide this over gRPC. */
+    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.door.Call", "commit"));
 
     /** What is done to a method of the store. Types are named from {@code io.kestrel} down. */
     sealed interface Change {
@@ -36,6 +38,9 @@ enum Bug {
 
     /** It first calls another method of its object, which takes and returns nothing. */
     record Preceded(String type, String method, String by) implements Change {}
+
+    /** One call of it begins with {@link BugPlanter#stallOnce}. */
+    record Stalled(String type, String method) implements Change {}
 
     /** It returns what a static method of {@link BugPlanter} does. */
     record Replaced(String type, String method, String by) implements Change {}

@@ -20,9 +20,12 @@ import java.lang.instrument.Instrumentation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -30,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A Java agent that plants a {@link Bug} in a node as its classes load, so that the server needs no switch for it. */
 public final class BugPlanter implements ClassFileTransformer {
+    /** Four seconds past the run's usual deadline. */
+    private static final Duration STALL = Duration.ofSeconds(6);
+
+    private static final AtomicBoolean STALLED = new AtomicBoolean();
+
     private final Bug bug;
 
     private BugPlanter(Bug bug) {
@@ -83,7 +91,19 @@ public final class BugPlanter implements ClassFileTransformer {
                                                 replaced.by(),
                                                 MethodTypeDesc.of(result))
                                         .areturn());
-                    case Bug.Preceded preceded -> precede(type, preceded);
+                    case Bug.Preceded preceded ->
+                        precede(
+                                type,
+                                change,
+                                code -> code.aload(0)
+                                        .invokevirtual(
+                                                type.thisClass().asSymbol(), preceded.by(), ConstantDescs.MTD_void));
+                    case Bug.Stalled _ ->
+                        precede(
+                                type,
+                                change,
+                                code -> code.invokestatic(
+                                        ClassDesc.of(BugPlanter.class.getName()), "stallOnce", ConstantDescs.MTD_void));
                 };
             }
         }
@@ -92,6 +112,10 @@ public final class BugPlanter implements ClassFileTransformer {
 
     public static CompletableFuture<FreshHead> anyHeadWillDo() {
         return CompletableFuture.completedFuture(new FreshHead(0, Set.of()));
+    }
+
+    public static void stallOnce() throws InterruptedException {
+        if (!STALLED.getAndSet(true)) Thread.sleep(STALL);
     }
 
     private static byte[] rewrite(ClassModel type, Bug.Change change, BiConsumer<CodeBuilder, ClassDesc> body) {
@@ -108,11 +132,11 @@ public final class BugPlanter implements ClassFileTransformer {
         });
     }
 
-    private static byte[] precede(ClassModel type, Bug.Preceded change) {
+    private static byte[] precede(ClassModel type, Bug.Change change, Consumer<CodeBuilder> first) {
         CodeTransform callFirst = new CodeTransform() {
             @Override
             public void atStart(CodeBuilder code) {
-                code.aload(0).invokevirtual(type.thisClass().asSymbol(), change.by(), ConstantDescs.MTD_void);
+                first.accept(code);
             }
 
             @Override
