@@ -36,6 +36,8 @@ public final class Credentials {
             return tls(SslContextBuilder.forClient().trustManager(pem));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the certificate authority in " + authority, e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(authority + " holds no valid certificate; give the cluster's ca.pem", e);
         }
     }
 

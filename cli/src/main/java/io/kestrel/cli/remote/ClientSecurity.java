@@ -35,10 +35,7 @@ public final class ClientSecurity {
     /** The usual files count only where no option or variable says otherwise. */
     Credentials credentials(List<String> addresses, @Nullable Path usualAuthority, @Nullable Path usualTokenFile) {
         Path trusted = authority != null ? authority : usualAuthority;
-        if (trusted != null && !read(trusted, "--ca").contains("BEGIN CERTIFICATE")) {
-            throw CommandFailure.invalid(trusted + " holds no certificate. Give --ca the cluster's ca.pem.");
-        }
-        Credentials transport = trusted == null ? Credentials.none() : Credentials.tls(trusted);
+        Credentials transport = trusted == null ? Credentials.none() : trusting(trusted);
         String token = token(usualTokenFile);
         if (token == null) return transport;
         if (trusted == null && !addresses.stream().map(Address::parse).allMatch(Address::isLoopback)) {
@@ -46,6 +43,15 @@ public final class ClientSecurity {
                     "The token would cross the network in the clear. Give the cluster's ca.pem with --ca.");
         }
         return Credentials.withToken(transport, () -> token);
+    }
+
+    private Credentials trusting(Path trusted) {
+        try {
+            if (read(trusted, "--ca").contains("BEGIN CERTIFICATE")) return Credentials.tls(trusted);
+        } catch (IllegalArgumentException damaged) {
+            // It gets the same advice as a file with no certificate at all.
+        }
+        throw CommandFailure.invalid(trusted + " holds no certificate. Give --ca the cluster's ca.pem.");
     }
 
     private @Nullable String token(@Nullable Path usualFile) {
