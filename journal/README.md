@@ -34,6 +34,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 
 - [front-door](front-door.md): a batched gRPC stream, and HTTP beside it
 - [client](client.md): failing over without a storm
+- [client-cost](client-cost.md): what a call costs the client, and its own gRPC transport
 - [umadb-layer](umadb-layer.md): serving UmaDB's clients, which send no key
 - [security](security.md): where tokens live, and revoking them on open streams
 - [monitoring](monitoring.md): metrics and a console that fit a small node
@@ -53,4 +54,5 @@ Nothing here is part of the build.
 - [spikes](paths/spikes/README.md): the throwaway programs that chose the design
 - [rejoin-extended](paths/rejoin-extended/README.md): a model of the rejoin rules
 - [index-levelled-compaction](paths/index-levelled-compaction/README.md): the compaction that lost
+- [io-uring-client](paths/io-uring-client/client.patch): the client on io_uring, which saved nothing
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
