@@ -106,12 +106,17 @@ final class EventRecord {
             int tagLength = in.varint();
             fields.tag(bytes, in.take(tagLength), tagLength);
         }
+        // The data is stored last, but the wire has it before the id and the metadata.
+        int extrasAt = in.take((flags & HAS_ID) != 0 ? 2 * Long.BYTES : 0);
+        for (int texts = (flags & HAS_METADATA) != 0 ? 2 * in.varint() : 0; texts > 0; texts--) in.take(in.varint());
+        int dataAt = in.take(0);
+        fields.data(bytes, dataAt, end - dataAt);
+        in.moveTo(extrasAt, dataAt);
         if ((flags & HAS_ID) != 0) fields.id(new UUID(in.fixedLong(), in.fixedLong()));
         if ((flags & HAS_METADATA) != 0) {
             for (int left = in.varint(); left > 0; left--) fields.metadata(in.text(), in.text());
         }
-        int dataAt = in.take(0);
-        fields.data(bytes, dataAt, end - dataAt);
+        fields.end();
     }
 
     static void scan(byte[] bytes, int at, long position, FieldReader in, Batch.Visitor visitor) {

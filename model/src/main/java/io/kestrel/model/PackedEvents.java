@@ -18,12 +18,13 @@ public abstract class PackedEvents extends AbstractList<StoredEvent> implements 
 
         void tag(byte[] bytes, int offset, int length);
 
+        void data(byte[] bytes, int offset, int length);
+
         void id(UUID id);
 
         void metadata(String name, String value);
 
-        /** Always the last. */
-        void data(byte[] bytes, int offset, int length);
+        void end();
     }
 
     /** What the events take as they are stored. */

@@ -12,6 +12,7 @@ import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
@@ -31,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,6 +165,44 @@ class ExpensiveQueryTest {
                 .subscribe(new Query(items), Position.START, ScriptedNode.caller())
                 .join()) {
             assertThatThrownBy(() -> subscription.next(gone)).hasMessageContaining("the reader has gone");
+        }
+    }
+
+    /** A client takes silence for a dead node, and would begin the same search again and again on others. */
+    @Test
+    void aSubscriptionReportsItsProgressDuringALongSearch() {
+        Position head = node.read(Selection.count(Query.ALL)).head();
+        Subscription.PageGate slow = new Subscription.PageGate() {
+            private boolean inStretches;
+
+            @Override
+            public Matches read(Supplier<Matches> page) {
+                inStretches = !inStretches;
+                if (inStretches) throw new OutOfTimeException();
+                return page.get();
+            }
+
+            @Override
+            public void requireOpen() {
+                LockSupport.parkNanos(250_000_000);
+            }
+        };
+        try (Subscription subscription = node.store()
+                .subscribe(BOTH, Position.of(1), ScriptedNode.caller())
+                .join()) {
+            Delivery first = subscription.next(slow);
+            assertThat(first.through().value()).isBetween(2L, 20_000L);
+
+            List<StoredEvent> events = new ArrayList<>(first.events());
+            for (Position through = first.through(); head.isAfter(through); ) {
+                Delivery next = subscription.next(outOfTimeAtFirst());
+                events.addAll(next.events());
+                through = next.through();
+            }
+            assertThat(events)
+                    .isEqualTo(List.copyOf(node.read(Selection.events(BOTH).after(Position.of(1)))
+                            .first()
+                            .events()));
         }
     }
 

@@ -48,7 +48,14 @@ public final class CallErrors {
      * the call failed in some other way, such as a broken connection.
      */
     public static @Nullable RuntimeException fromTrailers(@Nullable Metadata trailers) {
-        if (trailers == null) return null;
+        try {
+            return trailers == null ? null : explanationIn(trailers);
+        } catch (IllegalArgumentException malformed) {
+            return null;
+        }
+    }
+
+    private static @Nullable RuntimeException explanationIn(Metadata trailers) {
         Wire.Invalid invalid = trailers.get(INVALID);
         if (invalid != null) return new InvalidRequestException(FromWire.invalid(invalid));
         Wire.Refused refused = trailers.get(REFUSED);

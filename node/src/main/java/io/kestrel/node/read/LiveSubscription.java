@@ -6,8 +6,6 @@ import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.model.Selection;
-import io.kestrel.node.Snapshot;
 import io.kestrel.node.Subscription;
 import io.kestrel.node.work.Unavailable;
 import java.util.concurrent.TimeUnit;
@@ -58,14 +56,11 @@ final class LiveSubscription implements Subscription {
             if (closed) throw Unavailable.stopping();
 
             Position after = Position.of(through.get());
-            Snapshot snapshot = hub.snapshot();
-            Matches page = snapshot.select(Selection.events(query).after(after), gate);
-            caughtUp = !page.truncated();
-            Position reached =
-                    caughtUp ? snapshot.head() : page.events().getLast().position();
-            through.accumulateAndGet(reached.value(), Math::max);
-            if (!page.events().isEmpty() || System.nanoTime() - progressDueNanos >= 0)
-                return new Delivery(page.events(), reached);
+            LogSnapshot snapshot = hub.snapshot();
+            Delivery next = snapshot.deliveryAfter(after, query, gate, progressDueNanos);
+            caughtUp = !snapshot.head().isAfter(next.through());
+            through.accumulateAndGet(next.through().value(), Math::max);
+            if (!next.events().isEmpty() || System.nanoTime() - progressDueNanos >= 0) return next;
         }
     }
 

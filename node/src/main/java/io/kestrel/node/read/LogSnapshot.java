@@ -3,8 +3,10 @@ package io.kestrel.node.read;
 import io.kestrel.index.IndexView;
 import io.kestrel.index.OutOfTimeException;
 import io.kestrel.index.TimeLimit;
+import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.node.Heap;
 import io.kestrel.node.Snapshot;
@@ -37,9 +39,34 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
         }
     }
 
+    /** A subscription's next page. A long search stops when progress is due, since a client takes silence for a dead node. */
+    Delivery deliveryAfter(Position after, Query query, Subscription.PageGate gate, long dueNanos) {
+        Selection rest = Selection.events(query).after(after);
+        try {
+            try {
+                return delivery(quickly(rest, gate), view.head());
+            } catch (OutOfTimeException _) {
+                LongWalk walk = new LongWalk(view, rest, pool, gate::requireOpen);
+                long[] positions = walk.positionsUntil(dueNanos);
+                return delivery(gate.read(() -> reader().page(positions, false)), walk.searchedThrough());
+            }
+        } catch (RuntimeException failure) {
+            throw failures.explain(failure);
+        }
+    }
+
+    private static Delivery delivery(Matches page, long searchedThrough) {
+        return new Delivery(
+                page.events(), page.truncated() ? page.events().getLast().position() : Position.of(searchedThrough));
+    }
+
+    private Matches quickly(Selection selection, Subscription.PageGate gate) {
+        return gate.read(() -> TimeLimit.until(System.nanoTime() + QUICK_NANOS, () -> reader().select(selection)));
+    }
+
     private Matches quicklyOrInStretches(Selection selection, Subscription.PageGate gate) {
         try {
-            return gate.read(() -> TimeLimit.until(System.nanoTime() + QUICK_NANOS, () -> reader().select(selection)));
+            return quickly(selection, gate);
         } catch (OutOfTimeException _) {
             LongWalk walk = new LongWalk(view, selection, pool, gate::requireOpen);
             if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(walk.count());

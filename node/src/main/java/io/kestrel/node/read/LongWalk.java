@@ -63,6 +63,20 @@ final class LongWalk {
         return positions;
     }
 
+    /** Searches forwards until the time is up or a page is full. It may find nothing, but it always gets further. */
+    long[] positionsUntil(long dueNanos) {
+        while (after < through && positions.length < mostPositions) {
+            goOn();
+            if (System.nanoTime() - dueNanos >= 0) break;
+        }
+        return positions;
+    }
+
+    /** No match through here is missing from {@link #positionsUntil}. */
+    long searchedThrough() {
+        return positions.length == mostPositions ? positions[mostPositions - 1] : after;
+    }
+
     boolean hasMore() {
         return after < through || positions.length == mostPositions;
     }

@@ -5,7 +5,6 @@ import io.kestrel.model.Matches;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.node.Snapshot;
 import io.kestrel.node.Subscription;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
@@ -72,7 +71,7 @@ public final class Subscriptions implements AutoCloseable {
         return open.size();
     }
 
-    Snapshot snapshot() {
+    LogSnapshot snapshot() {
         return new LogSnapshot(readiness.require(), applied, pool, failures);
     }
 

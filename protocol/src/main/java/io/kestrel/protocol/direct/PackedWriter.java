@@ -35,6 +35,11 @@ final class PackedWriter implements PackedEvents.Fields {
     }
 
     @Override
+    public void data(byte[] bytes, int offset, int length) {
+        if (length > 0) out.presentBytes(Wire.Event.DATA_FIELD_NUMBER, bytes, offset, length);
+    }
+
+    @Override
     public void id(UUID id) {
         out.text(Wire.Event.ID_FIELD_NUMBER, id.toString());
     }
@@ -45,8 +50,7 @@ final class PackedWriter implements PackedEvents.Fields {
     }
 
     @Override
-    public void data(byte[] bytes, int offset, int length) {
-        if (length > 0) out.presentBytes(Wire.Event.DATA_FIELD_NUMBER, bytes, offset, length);
+    public void end() {
         out.end(eventMark);
         out.end(storedMark);
     }

@@ -1,0 +1,116 @@
+package io.kestrel.gateway.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Message;
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.EncodedAppend;
+import io.kestrel.log.EventPack;
+import io.kestrel.model.Data;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Event;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.Encoded;
+import io.kestrel.protocol.direct.EventPage;
+import io.kestrel.protocol.direct.PageCodec;
+import io.kestrel.protocol.direct.RepliesMessage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Events go from the log's bytes to the wire's without being decoded. The generated code says what must arrive. */
+class PackedEventsTest {
+    private static final String[] ALPHABET = {"a", "b", ":", "\0", "é", "€", "\uD83C\uDFAB"};
+    private static final long MILLIS = 1_700_000_000_000L;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void theyHaveTheBytesThatGeneratedCodeGivesThem() throws IOException {
+        for (int round = 0; round < 1000; round++) {
+            var before = new ChainHead(random.nextLong() >>> random.nextInt(20, 64), ChainHead.EMPTY.hash(), 0);
+            List<StoredEvent> plain = new ArrayList<>();
+            List<EncodedAppend> appends = new ArrayList<>();
+            for (String key : some(1, 3, this::name)) {
+                List<Event> events = some(1, 3, this::event);
+                appends.add(EncodedAppend.of(key, events));
+                for (Event event : events)
+                    plain.add(new StoredEvent(Position.of(before.position() + plain.size() + 1), MILLIS, event));
+            }
+            Batch batch = Batch.seal(before, 1, MILLIS, appends);
+            var builder = new EventPack.Builder();
+            for (StoredEvent event : plain) builder.add(batch, event.position().value());
+            EventPack packed = builder.build();
+            int from = random.nextInt(plain.size());
+            int to = random.nextInt(from, plain.size() + 1);
+
+            assertSame(packed, plain);
+            assertSame(packed.subList(from, to), plain.subList(from, to));
+        }
+    }
+
+    private static void assertSame(EventPack packed, List<StoredEvent> plain) throws IOException {
+        Position head = Position.of(77);
+        var page = new EventPage(Matches.of(packed, true), head, "");
+        var read = new ReadResult(head, List.of(Matches.of(plain, true)));
+        var replies = new RepliesMessage();
+        replies.add(5, new ReadResult(head, List.of(page.matches())));
+        Encoded reply = replies.finish();
+
+        assertThat(page.matches().events()).isSameAs(packed).containsExactlyElementsOf(plain);
+        assertThat(Encoded.readAll(PageCodec.SUBSCRIBE.streamResponse(page)))
+                .isEqualTo(bytesOf(ToWire.delivery(new Delivery(plain, head))));
+        assertThat(Encoded.readAll(PageCodec.SCAN.streamResponse(page)))
+                .isEqualTo(bytesOf(Wire.Page.newBuilder()
+                        .setHead(head.value())
+                        .setMatches(ToWire.matches(read.first()))
+                        .build()));
+        assertThat(Arrays.copyOf(reply.bytes(), reply.length()))
+                .isEqualTo(bytesOf(Wire.Replies.newBuilder()
+                        .addReplies(Wire.Reply.newBuilder().setId(5).setRead(ToWire.readResult(read)))
+                        .build()));
+    }
+
+    /** With metadata in the order of its names, as the log keeps it. */
+    private static byte[] bytesOf(Message message) throws IOException {
+        byte[] bytes = new byte[message.getSerializedSize()];
+        CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+        out.useDeterministicSerialization();
+        message.writeTo(out);
+        return bytes;
+    }
+
+    private Event event() {
+        // Around the sizes at which a length takes another byte.
+        byte[] data = new byte[Math.max(0, List.of(0, 127, 16_383).get(random.nextInt(3)) + random.nextInt(-60, 4))];
+        random.nextBytes(data);
+        UUID id = random.nextBoolean() ? null : new UUID(random.nextLong(), random.nextLong());
+        Map<String, String> metadata = new HashMap<>();
+        for (String name : some(0, 3, this::name)) metadata.put(name, random.nextBoolean() ? "" : name());
+        return new Event(name(), some(0, 4, this::name), Data.wrap(data), id, metadata);
+    }
+
+    private String name() {
+        int letters = random.nextBoolean() ? 3 : ALPHABET.length;
+        return String.join("", some(1, random.nextInt(8) == 0 ? 200 : 6, () -> ALPHABET[random.nextInt(letters)]));
+    }
+
+    private <T> List<T> some(int least, int most, Supplier<T> one) {
+        return Stream.generate(one).limit(random.nextInt(least, most + 1)).toList();
+    }
+}
