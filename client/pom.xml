@@ -48,5 +48,10 @@
       <artifactId>grpc-netty</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-disks</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

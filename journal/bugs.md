@@ -43,3 +43,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With zeros from the start of a record to the end of a page of its manifest, RocksDB opened without a word, lacked the postings of the flushes in between, and wrote a sound manifest that hid this from the scrubber. The manifest is now checked before it is opened. `PowerLossTest.zerosInPlaceOfOneFlushInTheManifestAreNotSkipped`
 - A node whose HTTP loops had fallen behind served every request that still had a moment left, so the queue stood at the longest timeout and callers with short ones were seconds late. A standing queue is now shed. `HttpAppendTest.aQueueThatStandsInTheSocketsIsShedAndWhatIsShedIsNotApplied`
 - A flush that failed at its very last read of the files, as it does when the process is out of file descriptors, added its postings to the stubs again when it was retried. Counts were then too high, which can mean a false conflict. That read now comes first. Found by review. `StubsTest.aFlushThatFailsAtItsLastReadIsCountedOnce`
+- A subscription reported no progress while it searched a long history for a costly query. After 10 s of that the client took the node for dead and began the same search on another, for ever. The search now stops to report how far it has come. Found by review. `ExpensiveQueryTest.aSubscriptionReportsItsProgressDuringALongSearch`
+- The client took a refusal in a stream's trailers as the answer to every open append even if the message before it had been cut short, so a Committed could have become Refused. No node does that, but a proxy could. Found by review. `FramingFuzzTest.aRefusalThatFollowsHalfAMessageExplainsNothing`
+- A stream whose trailers held a malformed explanation was never told that it had ended, and its calls waited for their timeouts. `FramingFuzzTest.wellFormedFramesInAnyOrderEndEveryCall`
+- A decision that the client refused at once, in an overload or when closed, came back with an empty key. A caller that was settling an Unknown with the key of each outcome lost it. Found by review. `DecideTest.aDecisionThatIsNeverBegunKeepsItsKey`

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.decision.Decider;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
@@ -49,11 +50,11 @@ public final class AsyncClient {
     /** This future fails only if the decision's own rule throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
         if (route.refusesNewCalls())
-            return CompletableFuture.completedFuture(new Outcome.Failed<>(Route.OVERLOADED, "", 0));
+            return CompletableFuture.completedFuture(Decider.refused(decision, Route.OVERLOADED));
         CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
         long deadlineNanos = deadlineNanos();
         if (!route.loop.run(() -> route.decider.decide(decision, deadlineNanos, outcome))) {
-            outcome.complete(new Outcome.Failed<>(new AppendResult.Refused(Route.CLOSED, Duration.ZERO), "", 0));
+            outcome.complete(Decider.refused(decision, new AppendResult.Refused(Route.CLOSED, Duration.ZERO)));
         }
         return outcome;
     }

@@ -73,6 +73,19 @@ class DecideTest {
     }
 
     @Test
+    void aDecisionThatIsNeverBegunKeepsItsKey() {
+        ClientRuntime runtime = ClientRuntime.start(1);
+        KestrelClient closed =
+                KestrelClient.builder(List.of("127.0.0.1:1")).runtime(runtime).build();
+        runtime.close();
+        runtime.nextLoop().eventLoop.terminationFuture().syncUninterruptibly();
+
+        assertThat(closed.decide(buy("A1").withKey("order-17")))
+                .isInstanceOfSatisfying(
+                        Outcome.Failed.class, failed -> assertThat(failed.key()).isEqualTo("order-17"));
+    }
+
+    @Test
     void doesNotLookUpAKeyOfItsOwn() {
         cluster.log.add(Event.of("Sold", "seat:A1"));
 

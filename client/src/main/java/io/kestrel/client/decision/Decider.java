@@ -1,6 +1,7 @@
 package io.kestrel.client.decision;
 
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Keys;
 import io.kestrel.model.Query;
 import java.time.Duration;
 import java.util.HashMap;
@@ -55,6 +56,11 @@ public final class Decider {
         }
         gates.computeIfAbsent(large.limit().taken(), limited -> new Gate(limited, rests, this::passed))
                 .arrive(call);
+    }
+
+    /** For a decision that was never begun. It keeps its key, with which its caller may be settling an earlier Unknown. */
+    public static <R> Outcome<R> refused(Decision<R> decision, AppendResult.Refused why) {
+        return new Outcome.Failed<>(why, decision.key != null ? decision.key : Keys.next(), 0);
     }
 
     /** Answers those whose deadline has passed while they were waiting for others. */

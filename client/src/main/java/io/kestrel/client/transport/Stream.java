@@ -136,8 +136,9 @@ public final class Stream {
             fail(Status.INTERNAL.withDescription("the node sent malformed trailers"));
             return;
         }
-        boolean whole = ends && incoming.isBetweenMessages();
-        if (how.status.isOk() && !whole) fail(Status.INTERNAL.withDescription("the answer was cut short"));
+        // A refusal speaks for all that is unanswered, so it too counts only if no answer has gone missing.
+        boolean cutShort = !incoming.isBetweenMessages() || (how.status.isOk() && !ends);
+        if (cutShort) fail(Status.INTERNAL.withDescription("the answer was cut short"));
         else end(how, !(ends && halfClosed));
     }
 
