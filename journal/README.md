@@ -6,7 +6,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 ## Appends
 
 - [commit-path](commit-path.md): conditions are checked in a small window, and the index only follows
-- [hot-show](hot-show.md): 50,000 buyers on one tag, with turns, groups and a gate
+- [hot-show](hot-show.md): 50,000 buyers on one tag, with turns, groups, a gate and waves
 - [turns](turns.md): how the losers on a hot tag take turns
 - [overload](overload.md): what happens when more is asked than can be done
 - [tail-latency](tail-latency.md): where the slowest appends spent their time

@@ -23,7 +23,11 @@ orders a queue, so a collision does no harm.
 
 A round ends when the tag is won, or when nobody has won for two round trips. A round releases one loser. It doubles after a
 round without a win, or after eight wins in which nobody lost twice, and falls back to one when somebody does. So one who
-walks away costs one round, and 40,000 waiters on a sold-out code are gone in about sixteen.
+walks away costs one round.
+
+Doubling alone sent 40,000 waiters on a sold-out code home in about sixteen rounds, and each of them reads once more, so
+bystanders paid. Beyond the first of each round, losers now leave at a pace that would empty the longest line so far in 2 s, and
+at 500 a second or more. The last of a large crowd therefore hears "sold out" 2 s later than it could.
 
 Doubling after every clean round would waste every other attempt, since the second of two released losers always loses.
 
