@@ -53,7 +53,7 @@ public record NodeSize(
                 index,
                 commit,
                 Math.min(heapBytes / 32, 128L * MIB),
-                Math.clamp(cores / 2, 2, 6),
+                Math.clamp(cores / 2, 2, 12),
                 Math.clamp(heapBytes >> 14, 4096, 32_768),
                 Duration.ofMillis(4));
     }

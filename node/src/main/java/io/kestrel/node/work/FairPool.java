@@ -26,7 +26,9 @@ public final class FairPool implements AutoCloseable {
     private static final int MOST_STAND_INS_PER_THREAD = 15;
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final Condition workArrived = lock.newCondition();
+    /** The thread that went idle last is woken first. Its core's cache is still warm, and the others can sleep on. */
+    private final ArrayDeque<Condition> idle = new ArrayDeque<>();
+
     private final Map<Long, Client> clients = new HashMap<>();
     private final ArrayDeque<Client> runnable = new ArrayDeque<>();
     private final Failures failures;
@@ -93,7 +95,7 @@ public final class FairPool implements AutoCloseable {
             if (client == null) client = clients.computeIfAbsent(task.caller().client(), Client::new);
             client.tasks.addLast(task);
             queued++;
-            if (offerTurn(client)) workArrived.signal();
+            if (offerTurn(client)) wakeOne();
             if (runnable.size() > idleThreads) standIns.onBacklog();
             return true;
         } finally {
@@ -134,6 +136,7 @@ public final class FairPool implements AutoCloseable {
     }
 
     private void takeTurns() {
+        Condition woken = lock.newCondition();
         Client client = null;
         while (true) {
             Task<?> task;
@@ -142,11 +145,16 @@ public final class FairPool implements AutoCloseable {
                 if (client != null) finished(client);
                 if (threads > wantedThreads && !closed) {
                     threads--;
-                    workArrived.signal();
+                    wakeOne();
                     return;
                 }
                 idleThreads++;
-                while (runnable.isEmpty() && !closed) workArrived.awaitUninterruptibly();
+                while (runnable.isEmpty() && !closed) {
+                    idle.addFirst(woken);
+                    woken.awaitUninterruptibly();
+                    // In case it woke for no reason.
+                    idle.remove(woken);
+                }
                 idleThreads--;
                 client = runnable.pollFirst();
                 if (client == null) return;
@@ -154,12 +162,16 @@ public final class FairPool implements AutoCloseable {
                 client.running++;
                 task = client.tasks.removeFirst();
                 queued--;
-                if (offerTurn(client)) workArrived.signal();
+                if (offerTurn(client)) wakeOne();
             } finally {
                 lock.unlock();
             }
             run(task);
         }
+    }
+
+    private void wakeOne() {
+        if (idle.pollFirst() instanceof Condition thread) thread.signal();
     }
 
     private void finished(Client client) {
@@ -198,7 +210,7 @@ public final class FairPool implements AutoCloseable {
         lock.lock();
         try {
             closed = true;
-            workArrived.signalAll();
+            while (!idle.isEmpty()) wakeOne();
         } finally {
             lock.unlock();
         }
