@@ -183,7 +183,11 @@ final class LogSimulation {
                             file.toString().contains("-") || file.toString().endsWith("/seals"))
                     .toList();
             if (files.isEmpty()) return;
-            Path file = random.nextInt(3) == 0 ? files.getLast() : files.get(random.nextInt(files.size()));
+            Path tail = files.reversed().stream()
+                    .filter(name -> !name.endsWith("seals"))
+                    .findFirst()
+                    .orElse(files.getLast());
+            Path file = random.nextInt(3) == 0 ? tail : files.get(random.nextInt(files.size()));
             mayHaveVanished |= !onlyBits && isLastSegment(file, files);
             disk.tamper(file, bytes -> injure(bytes, onlyBits ? 0 : random.nextInt(6)));
         }

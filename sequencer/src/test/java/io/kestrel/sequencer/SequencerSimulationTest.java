@@ -41,7 +41,9 @@ class SequencerSimulationTest {
         Set<String> seen = new TreeSet<>();
         seeds.forEach(seed -> {
             try {
-                new Run(seed, seen).run();
+                new Run(seed, ~0, seen).run();
+                // Again with most hashes colliding, which no verdict may show.
+                new Run(seed, seed % 2 == 0 ? 3 : 0, seen).run();
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("replay with -Dtest=SequencerSimulationTest -Dseed=" + seed, failure);
             }
@@ -63,12 +65,11 @@ class SequencerSimulationTest {
         private long committed;
         private long indexed;
 
-        Run(long seed, Set<String> seen) {
+        Run(long seed, int hashMask, Set<String> seen) {
             this.random = new Random(seed);
             this.seen = seen;
             this.window = new WindowSize(1 + random.nextInt(40), random.nextInt(20), 1 + random.nextInt(120));
-            // In two runs of three most hashes collide, and no verdict may show it.
-            this.hashMask = new int[] {~0, 3, 0}[(int) (seed % 3)];
+            this.hashMask = hashMask;
             this.sequencer = new Sequencer(0, window, hashMask);
         }
 
