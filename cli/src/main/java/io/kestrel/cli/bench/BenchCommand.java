@@ -46,8 +46,16 @@ public final class BenchCommand {
     @Command(description = "The main job: 120,000 appends a second from 400 servers, while a hot show opens.")
     int onsale(
             @Mixin BenchRunner runner,
-            @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor) {
-        return runner.run(new OnSaleScenario(!noFloor));
+            @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
+            @Option(names = "--no-rehearsal", description = "Leave the small hot show out of the warm-up.")
+                    boolean noRehearsal,
+            @Option(
+                            names = "--data-bytes",
+                            paramLabel = "N",
+                            defaultValue = "300",
+                            description = "The mean size of an event's data. Default: ${DEFAULT-VALUE}.")
+                    int dataBytes) {
+        return runner.run(new OnSaleScenario(!noFloor, dataBytes, !noRehearsal));
     }
 
     @Command(description = "The same bytes a second through bare replication.")

@@ -31,9 +31,13 @@ public final class OnSaleScenario implements Scenario {
     private static final double LEADER_MIB = 8 * 1024;
 
     private final boolean withFloor;
+    private final int dataBytes;
+    private final boolean rehearsed;
 
     /** Without the floor, waits have no targets. That saves time when one version is compared with another. */
-    public OnSaleScenario(boolean withFloor) {
+    public OnSaleScenario(boolean withFloor, int dataBytes, boolean rehearsed) {
+        this.dataBytes = dataBytes;
+        this.rehearsed = rehearsed;
         this.withFloor = withFloor;
     }
 
@@ -46,12 +50,13 @@ public final class OnSaleScenario implements Scenario {
     public void run(Run run) {
         BenchOptions options = run.options();
         Duration length = options.length().orElse(LENGTH);
-        OnSalePlan plan = options.plan().lasting(length);
+        OnSalePlan plan = options.plan().withDataBytes(dataBytes).lasting(length);
         run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
         double floorMs = withFloor ? floorMs(run, plan, length) : Double.NaN;
         try (TestBed bed = TestBed.open(run, "the on-sale");
                 OnSale sale = OnSale.start(bed, plan)) {
-            sale.warmUpWithHotShow();
+            if (rehearsed) sale.warmUpWithHotShow();
+            else sale.warmUp();
             long termBefore = bed.status().term();
             Phase phase = sale.measureWithHotShow(length);
             sale.stop();
