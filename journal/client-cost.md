@@ -54,7 +54,8 @@ event loop, which used to come after the call had been made.
 
 ## What gained nothing
 
-One to three runs each, so a gain of under 10% would not have shown. Compare only within a row.
+One to three runs each, so a gain of under 10% would not have shown. Compare only within a row. Napping and uncommon traps were
+both adopted later, for every process and on measurements at full size; see [the main job](tail-latency.md). All figures here are from before that.
 
 | Attempt | Driver, µs an append | |
 |---|---|---|
