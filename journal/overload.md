@@ -1,71 +1,78 @@
-# Overload: the excess waits in the client
+# Overload: a burst waits, a lasting excess is refused
 
 **The aim.** At three times its peak the store should commit 80% of that peak, refuse the rest with a time to retry, hold no
-election, and be back to normal 2 s after the load eases. The same should hold if the leader dies in mid-rush.
+election, and be back to normal 2 s after the load eases. The same should hold if the leader dies in mid-rush, and with clients
+that are not ours. Yet a burst that it can absorb within a second or so should cost nobody an answer.
 
-**Where it stands.** The collapse is gone in most runs, but **the aim is not met reliably**: one of six runs met every target.
+**Where it stands.** STANDS
 
-## The problem
+## What made it collapse
 
-A client sent every new call at once; only retries were rationed. So the excess queued in sockets, in the nodes and among
-the client's own retries, and with a 30 s timeout hardly any of it was refused. Waits grew by a second every second.
+Each of these makes a request cost more, or adds requests, the longer the queues are.
+
+| Cause | How we knew | Remedy |
+|---|---|---|
+| The node's queue stood in its sockets, where it has no age, and a loop could run tasks for a second without reading or writing | With bare clients: whole seconds with no answer, waits of 19 s, and no refusal | Streams are read at once into a `Backlog`, and take turns (`Rota`) |
+| The client sent every new call at once | Waits grew by a second every second; 0.37 to 0.64 of the peak, and no recovery | `Throttle` |
+| A call that the client was going to refuse had been built, encoded and queued first | The client's thread was full while the nodes idled | It is refused on the caller's thread, before anything else |
+| Calls were sent in order with their time nearly up | In the fault run at full cores: 3.5 attempts a commit | Such a call is refused unsent |
+| A busy node looked like a failed one | Up to 18,000 reads a second sent twice, and 4,900 questions a second about who leads | Patience grows with the answers' times |
+| The door refused the appends of clients that were holding back already | 45,000 resends a second | A stream with under 24 KiB waiting is spared |
+| After a hiccup the client's limit grew by 80 calls a second | By reading; a busy client would need 12 s | It grows in proportion |
+| A decision's key was made before it queued, and an old key is looked up on disk | By reading; not measured | It is made when the append is |
+
+## In the node: by the span of the queue
+
+| Option | Verdict |
+|---|---|
+| Bounds on bytes alone, as before | They are behind the door, and the queue was in front of it |
+| Refuse whatever has waited a second | It would refuse the tail of a large burst, and everything after a pause of the process |
+| Refuse once the queue has not been empty for a second, as routers do | A bulk loader's queue is never empty |
+| **Refuse when a stream's queue spans a second of arrivals** | Chosen. A burst stops arriving, so it is served however long that takes. |
+
+From then on the stream keeps only its last 50 ms. The excess is refused unparsed, so the earlier belief that a refusal costs most
+of a read was wrong. It is judged for each stream, so a greedy client is refused and a modest one is not.
+
+A first version went back to its sockets every 10 ms, and the passes over 400 of them took half of the loop's time. A shift now
+lasts four times as long as the pass before it.
+
+## In the client: by whether the backlog drains
+
+`Throttle` sets no limit until answers are slow. It then shrinks the calls in flight by a quarter every 100 ms, down to 32. A
+decision waits before its read, and its append never waits, so no read goes stale in a queue. It judges by the mean, retries
+included. Judging by the quickest answer, as a router would, never recovered: there are several queues, and new calls can be quick
+on one node while old ones wait among the retries.
+
+| When to refuse | What happened |
+|---|---|
+| Never | The backlog of a 10 s rush takes 40 s to clear at half load |
+| After a wait of 1/40 of the timeout | An on-sale at capacity turned away 650,000 buyers who had 29 s left |
+| When the backlog grows by 2 s of work within 4 s, until the queue is short | At capacity with a leader frozen three times, 26,000 refusals, long after the cause had gone |
+| **The same, but not just after a change of leader, and only while demand exceeds what is served by a quarter** | 3,700 in the same run, which was 17% over capacity; waits reached 10 s of 30 |
+
+The last is the default (`Overload`). An excess of less than a half is refused only once waits reach a third of the timeout, so
+it is not recovered from within 2 s.
 
 ## Measurements
 
-`bench overload --scale 0.1` (40 servers), on 8-core virtual machines. The nodes had one core each (`--pin 0/1/2`) or shared
-four (`--pin 0-3`), and the driver had the rest. Each row is one run, and every run of the final design is here. All passed
-the audit, with no election in the first rush and exactly one after the kill. Misses are in bold. "Never" is not within 10 s.
+MEASURED
 
-| Client | Cores | Peak /s | First rush | Share of peak | Recovery, s | Share after kill | Recovery, s | No answer | Driver late p99, ms |
-|---|---|---|---|---|---|---|---|---|---|
-| Before | 1 each | 41,296 | 3.0× | **0.64** | **never** | **0.52** | **never** | **1,641,479** | 2,263 |
-| Before | 4 shared | 90,815 | 2.7× | **0.37** | **never** | **0.18** | **never** | **6,432,972** | 5,059 |
-| After | 1 each | 43,898 | 2.5× | **0.58** | 1.5 | 0.90 | 0.5 | 0 | 1 |
-| After | 1 each | 44,083 | 1.6× | 0.88 | 0.5 | **0.51** | **never** | 0 | 2 |
-| After | 4 shared | 76,680 | 3.0× | 0.86 | 0.5 | 1.04 | 0.5 | 0 | 213 |
-| After | 4 shared | 87,605 | 2.8× | 0.93 | 0.5 | **0.43** | 1 | 0 | 507 |
-| After | 4 shared | 87,222 | 3.0× | **0.37** | **3** | 1.09 | 0.5 | **205,401** | 1,068 |
-| After, 400 servers | 4 shared | 85,172 | 3.0× | **0.28** | **5.5** | **0.09** | 1.25 | **3,631,945** | 3,795 |
+## One client against the others
 
-- The rush with the kill is always 3.0×. The first is less when the peak was higher at its second measurement.
-- The peak is itself noisy: single seconds differ by a factor of two. The first three rows had 20 s of warm-up, the rest 35.
-- A share above 1 is possible because the dead leader's shared cores go to the other two.
-- In the last two rows the driver stalled, and the nodes used half their cores or less. "No answer" there is calls that the
-  driver never made, with 500,000 open already. In another run its log showed the collector stopping it. All the servers
-  share its one heap, so those rows say little about the nodes, but they do show that the client's first backlog is large.
-- The misses with one core each are the store's own. Their cause was not established.
+Bystanders at 5,000 appends a second on an 8-core machine, while one connection did its worst for 4 s. None went unanswered, and
+their rate held. They were slowed, though: the disk and the serial step are shared in order of arrival.
 
-## The choice
+| The greedy client | It committed | Bystanders' median and p99, ms (p99 about 3.5 before) |
+|---|---|---|
+| 50,000 small appends in flight, two runs | 200,000 and 260,000 a second | 8 and 64; 7 and 43 |
+| Six appends of 8 MB in flight | 190 MB a second | 111 and 284 |
+| Six of 10,000 events | 960,000 events a second | 17 and 166 |
 
-`client.Throttle` sets no limit until answers are slow. It then shrinks the calls in flight by a quarter every 100 ms, down
-to 32, and grows them again when answers are quick. A decision waits before its read, and its append never waits, so no
-read goes stale in a queue. Conflicts do not count as slow, since the leader holds them on purpose.
+Costly queries had four ways to take a thread that others need (`ExpensiveQueryTest`, `SequencerTest`):
 
-| Tried, one core each | Share | Recovery, s | What was wrong |
-|---|---|---|---|
-| Judge by the quickest first attempt; refuse new calls | 0.64, 0.80 | never | The backlog that was already accepted took 20 s to clear. |
-| The same, but refuse the oldest | 0.54 | 6.25 | Waits still grew by a second every second. |
-| The same, with a first wait half as long | 0.77 (at 2×) | 3.25 | Better, but slow to recover. |
-| Judge by the mean, retries included (kept) | 0.58, 0.88 | 1.5, 0.5 | |
-
-The wrong guess was that the quickest answer shows a standing queue, as it does in a router. Here there are several queues,
-and new calls can be quick on one node while old ones wait among the retries.
-
-Refusing early is a choice (`shedExcess`), and every row above had it on. It began as the default, but an on-sale at capacity
-then turned buyers away after 0.75 s of their 30 s. Without it the backlog is served in order, so latency stays high until
-that is done; that case has not been measured.
-
-Shedding by queue delay in the node was not built. The node cannot see the time spent in sockets, and a refusal costs it
-most of what a read does. The price: clients other than ours are held only by the node's bounds on bytes and queued calls,
-and overload from them has not been measured.
-
-## Expensive queries
-
-Two connections could hold every thread of a pool until their deadlines. Now a walk of the index that lasts 250 ms is ended,
-and begun again in a queue that all long walks share and that gets half the threads (`ExpensiveQueryTest`).
-
-Two ways to push others out remain:
-
-- Reading one page of a streamed read has no time limit.
-- Clauses that need several tags at once are walked in the window on the commit thread (`Slice.mark`), and one append may
-  have 1,000 of them.
+| Where | Now |
+|---|---|
+| A read or a condition, in a pool | A walk that lasts 250 ms is begun again in a queue that all long walks share, with half the threads |
+| A page of a streamed read or a subscription | After 50 ms it goes on in that queue, in stretches of 20 ms (`LongWalk`). A plain time limit would have made a rare match in a long log unreachable. |
+| A thousand clauses on several tags each, in the serial step | Sets of bits are intersected, 64 events at a time. A budget of steps would need somewhere to send an append that exceeds it, and the window is nowhere else. |
+| Finding what a loser lost to, on the thread that all losers pass | Given up after half a millisecond; that loser takes no turn |
