@@ -78,7 +78,7 @@ public final class GrpcDoor implements AutoCloseable {
                 "gRPC",
                 address,
                 () -> NettyServerBuilder.forAddress(address)
-                        .bossEventLoopGroup(transport.loops())
+                        .bossEventLoopGroup(transport.acceptor())
                         .workerEventLoopGroup(transport.loops())
                         .channelFactory(transport.listeners(entrance.lobby()))
                         .sslContext(tls == null ? null : tls.grpc())
