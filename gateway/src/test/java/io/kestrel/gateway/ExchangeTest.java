@@ -22,7 +22,10 @@ import io.kestrel.model.Selection;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -241,6 +244,33 @@ class ExchangeTest extends DoorTest {
                 .filter(reply -> reply.getAppend().hasCommitted())
                 .count();
         assertThat(store.events()).hasSize((int) committed + 1);
+    }
+
+    @Test
+    void newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy() throws IOException {
+        // Each read is longer than a shift, so reads count the loops' passes over their sockets.
+        store.readNanos = 60_000_000;
+        for (RawExchange busy : List.of(stream, new RawExchange(connect()), new RawExchange(connect())))
+            busy.send(LongStream.range(0, 1000).mapToObj(id -> read(id, COUNT)).toList());
+        await("the loops to be busy", () -> store.reads.get() > 6);
+        List<Socket> newcomers = new ArrayList<>();
+        try {
+            for (int i = 0; i < 200; i++)
+                newcomers.add(new Socket(
+                        gateway.grpcAddress().getAddress(),
+                        gateway.grpcAddress().getPort()));
+            int passesBefore = store.reads.get();
+
+            for (Socket newcomer : newcomers)
+                assertThat(newcomer.getInputStream().read())
+                        .as("the server's settings")
+                        .isNotNegative();
+
+            assertThat(store.reads.get() - passesBefore).isLessThan(100);
+        } finally {
+            store.readNanos = 0;
+            for (Socket newcomer : newcomers) newcomer.close();
+        }
     }
 
     @Test

@@ -58,6 +58,7 @@ final class MemoryStore implements EventStore, Administration {
 
     final Queue<AppendResult> nextAnswers = new ConcurrentLinkedQueue<>();
 
+    volatile long readNanos;
     volatile boolean ready = true;
     final AtomicInteger stalledThreads = new AtomicInteger();
     volatile Member leader = SELF;
@@ -99,6 +100,7 @@ final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<ReadResult> read(Read read, Caller caller) {
         reads.incrementAndGet();
+        LockSupport.parkNanos(readNanos);
         return snapshot(read.consistency(), caller)
                 .thenApply(snapshot -> new ReadResult(
                         snapshot.head(),
