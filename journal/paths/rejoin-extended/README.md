@@ -52,6 +52,5 @@ A disk rolled back to a time when the cluster was smaller brings the smaller mem
 when it was the only voter elects itself (`voters=A,AB,ABC`). No rule inside the cluster can help, since that node asks nobody.
 So M is that of the smallest membership that a restored disk could remember. A wiped disk is not affected.
 
-**Not checked:** JRaft itself, timers, `vouch`, and the holding of replies. `SimulationTest` in the `consensus` module runs the
-real rule classes, holding included, under a small Raft with a fixed membership. Periodic heartbeats decide nothing but
-when to hold an election, which the model allows at any time.
+**Not checked here:** JRaft itself, timers, `vouch`, heartbeats, and the holding of replies. `SimulationTest` in the `consensus` module
+runs the real rule classes under a small Raft with a fixed membership, and has the last three.

@@ -127,6 +127,55 @@ final class SimulatedVoter {
         });
     }
 
+    /** JRaft's names the last entry sent, and tells of commits up to that one. Its reply counts for nothing. */
+    void heartbeat(int lastSent) {
+        if (!leads) return;
+        long leaderTerm = term;
+        int index = Math.min(lastSent, log.size());
+        long termThere = termAt(log, index);
+        int commit = Math.min(committed, index);
+        world.askOthers(this, peer -> peer.onHeartbeat(leaderTerm, index, termThere, commit), (_, _, _) -> {});
+    }
+
+    private boolean onHeartbeat(long leaderTerm, int index, long termThere, int commit) {
+        if (leaderTerm < term) return false;
+        term(leaderTerm);
+        resign();
+        if (holds(index, termThere) || world.has(Bug.HEARTBEATS_ARE_BELIEVED)) learnCommit(commit);
+        return true;
+    }
+
+    /** Our own names a committed entry of this term and changes no term. Its echo brings a restarted process its barrier. */
+    void pulse() {
+        Campaign<Runnable> mine = campaign;
+        if (!leads || mine == null) return;
+        int commit = termAt(log, committed) == term ? committed : 0;
+        world.askOthers(this, peer -> peer.onPulse(mine.term(), commit), (_, from, _) -> {
+            if (mine.equals(campaign)) confirmIfNeeded(from);
+        });
+    }
+
+    private boolean onPulse(long leaderTerm, int commit) {
+        if (leaderTerm < term || leads) return false;
+        if (holds(commit, leaderTerm) || world.has(Bug.PULSES_ARE_BELIEVED)) learnCommit(commit);
+        return true;
+    }
+
+    private boolean holds(int index, long termThere) {
+        return index <= log.size() && termAt(log, index) == termThere;
+    }
+
+    private void learnCommit(int index) {
+        applyThrough(Math.max(committed, Math.min(index, log.size())));
+    }
+
+    /** Without accepting a loss, so a node that knows of one refuses. It may come in the middle of a campaign. */
+    void vouch() {
+        if (credentials.standing() != Standing.UNCONFIRMED) return;
+        credentials = new Credentials(credentials.boot(), Standing.VOUCHED);
+        if (campaign != null) run(campaign.onOwnStanding(Standing.VOUCHED, world.voters));
+    }
+
     private void confirmIfNeeded(Credentials process) {
         boolean needed = process.standing() != Standing.CONFIRMED;
         if (needed && log.stream().noneMatch(entry -> entry.confirms == process.boot())) propose(process.boot());

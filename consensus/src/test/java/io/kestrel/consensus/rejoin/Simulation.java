@@ -28,7 +28,10 @@ final class Simulation {
         LOSS_IS_NOT_MARKED,
         ACKS_ARE_NOT_HELD,
         VOTES_ARE_REPEATED,
-        READS_COUNT_EVERYONE
+        READS_COUNT_EVERYONE,
+        OLD_DISKS_ARE_VOUCHED_FOR,
+        HEARTBEATS_ARE_BELIEVED,
+        PULSES_ARE_BELIEVED
     }
 
     interface OnReply {
@@ -53,6 +56,7 @@ final class Simulation {
     private final List<Entry> committed = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
     private final boolean wipesFreely;
+    private boolean attended;
     private boolean calm;
     private long now;
     private long serial;
@@ -69,11 +73,18 @@ final class Simulation {
         }
     }
 
+    /** Adds heartbeats, pulses and an operator who vouches for sound disks. A vouched node skips some rules, so both ways are run. */
+    Simulation attended() {
+        attended = true;
+        return this;
+    }
+
     /** Returns what went wrong. */
     List<String> run() {
         settle();
         for (int step = 0; step < STEPS && violations.isEmpty(); step++) {
             act(process(pick(voters.all())));
+            if (attended) attend(process(pick(voters.all())));
             passTime(1);
         }
         if (violations.isEmpty()
@@ -120,6 +131,13 @@ final class Simulation {
                 }
             }
         }
+    }
+
+    private void attend(SimulatedVoter node) {
+        int dice = random.nextInt(20);
+        if (dice < 5) node.heartbeat(random.nextInt(2 * committed.size() + 1));
+        else if (dice < 10) node.pulse();
+        else if (dice < 12 && (!bad.contains(node.id) || has(Bug.OLD_DISKS_ARE_VOUCHED_FOR))) node.vouch();
     }
 
     private void harm(SimulatedVoter node) {

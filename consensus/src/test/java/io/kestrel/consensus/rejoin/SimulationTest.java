@@ -8,6 +8,7 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@code -Drejoin.seed=S} starts at that seed, and {@code -Drejoin.seeds=N} runs that many. */
 class SimulationTest {
@@ -44,5 +45,28 @@ class SimulationTest {
                 .findFirst()
                 .orElseThrow();
         assertThat(run.apply(caught)).isNotEmpty().isEqualTo(run.apply(caught));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "4, 1", "5, 1", "5, 2"})
+    void norWithHeartbeatsAndAnOperatorWhoVouchesForSoundDisks(int voters, int tolerance) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+            assertThat(new Simulation(seed, voters, tolerance, Bug.NONE)
+                            .attended()
+                            .run())
+                    .as("replay with -Dtest=SimulationTest -Drejoin.seed=%d -Drejoin.seeds=1", seed)
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OLD_DISKS_ARE_VOUCHED_FOR", "HEARTBEATS_ARE_BELIEVED", "PULSES_ARE_BELIEVED"})
+    void aBugPlantedInThoseIsCaught(Bug bug) {
+        assertThat(LongStream.range(0, 100_000)
+                        .anyMatch(seed -> !new Simulation(seed, 3, 1, bug)
+                                .attended()
+                                .run()
+                                .isEmpty()))
+                .isTrue();
     }
 }
