@@ -4,6 +4,7 @@ import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
+import io.kestrel.lab.torture.machine.Forgery;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.lab.torture.machine.Wound;
 import java.time.Duration;
@@ -64,6 +65,11 @@ final class Damage {
         awaitingRepair.forEach((wound, machine) ->
                 history.observe(Promise.DAMAGE_IS_REPAIRED, wound.isHealed(), machine + " did not repair " + wound));
         awaitingRepair.clear();
+    }
+
+    void awaitRepair(Forgery forgery, Machine victim) {
+        boolean repaired = Patience.within(TIME_TO_REPAIR, forgery::isHealed);
+        history.observe(Promise.DAMAGE_IS_REPAIRED, repaired, victim + " did not repair " + forgery);
     }
 
     /** To be called while no client reads. Returns the fault, which needs no healing. */

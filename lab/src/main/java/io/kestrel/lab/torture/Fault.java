@@ -39,7 +39,9 @@ public enum Fault {
     /** A voter is replaced by a new one. */
     MEMBERSHIP_CHANGE(Reach.SCRIPTED),
     /** The cluster cannot come back from this, so it ends a round. */
-    WIPED_MAJORITY(Reach.FINALE);
+    WIPED_MAJORITY(Reach.FINALE),
+    /** An old segment is replaced by another history's. It comes once, under load, after the faults that are dealt. */
+    SWAPPED_SEGMENT(Reach.FINALE);
 
     /** Which nodes a fault may strike. */
     enum Reach {

@@ -5,12 +5,14 @@ import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Workload;
+import io.kestrel.lab.torture.machine.Forgery;
 import io.kestrel.lab.torture.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +88,23 @@ final class Nemesis {
             if (!hurry && !awaitHealing(episode.toString())) return false;
         } while (System.nanoTime() - end < 0 || tooManyMissed());
         return healed || awaitHealing("the last faults");
+    }
+
+    /**
+     * Returns whether the cluster is whole afterwards. It has dice of its own and is not counted among the hits, so a seed
+     * and the demand for teeth mean the same with and without it.
+     */
+    boolean swapASegment(Dice own) {
+        if (!faults.contains(Fault.SWAPPED_SEGMENT)) return true;
+        Machine victim = own.oneOf(rig.machines());
+        boolean whileDown = own.percent(50);
+        if (whileDown) victim.kill();
+        Optional<Forgery> planted = Forgery.plant(victim.node().dataDir(), own);
+        narrator.accept(planted.map(forgery -> victim + (whileDown ? " starts with " : " runs with ") + forgery)
+                .orElse("no segment could be swapped"));
+        victim.start();
+        planted.ifPresent(forgery -> damage.awaitRepair(forgery, victim));
+        return awaitHealing("a swapped segment");
     }
 
     /** To be called while no client reads. */
@@ -237,7 +256,7 @@ final class Nemesis {
             case FAILED_SYNC -> machines.failSync(victims);
             case CLOCK_JUMP -> machines.jumpClock(victims);
             case LEADER_TRANSFER -> transferLeadership(victims);
-            case AMNESIA, MEMBERSHIP_CHANGE, WIPED_MAJORITY ->
+            case AMNESIA, MEMBERSHIP_CHANGE, WIPED_MAJORITY, SWAPPED_SEGMENT ->
                 throw new IllegalArgumentException(fault + " is an episode of its own");
         };
     }

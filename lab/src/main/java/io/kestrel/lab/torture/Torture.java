@@ -105,7 +105,7 @@ public final class Torture {
             };
             var nemesis = new Nemesis(rig, workload, history, round.faults(), dice.split(), narrator);
             begin(round, workload, history, true);
-            boolean whole = nemesis.rage(round.length());
+            boolean whole = nemesis.rage(round.length()) && nemesis.swapASegment(new Dice(~round.seed()));
 
             Duration patience = whole ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
             narrator.accept("settling every call");

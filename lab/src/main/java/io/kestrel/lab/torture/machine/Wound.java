@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
  */
 public record Wound(Path file, int offset, Harm harm, Cure cure, int before, int after) {
     /** The newest segments are still being written, and may hold bytes that are no part of the log. */
-    private static final int WARM_SEGMENTS = 3;
+    static final int WARM_SEGMENTS = 3;
 
     private static final int PAGE_BYTES = 4_096;
 

@@ -1,0 +1,164 @@
+package io.kestrel.lab.torture.machine;
+
+import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.log.Batch;
+import io.kestrel.log.ChainHead;
+import io.kestrel.log.DamagedLogException;
+import io.kestrel.log.EncodedAppend;
+import io.kestrel.log.LogEntry;
+import io.kestrel.log.LogOptions;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * An old segment replaced by one of a history that forked where it begins. That one has good checksums and the same name,
+ * size and layout, and every event in it has other data. It is written by the log's own code.
+ *
+ * @param genuine one batch of the real segment, which must come back
+ */
+public record Forgery(Path file, boolean withSidecar, String genuine) {
+    private static final LogOptions NEVER_ROLLS =
+            LogOptions.tiny().withPrepareBytes(0).withSegmentBytes(1 << 30);
+    private static final LogOptions ROLLS_AT_ONCE = NEVER_ROLLS.withSegmentBytes(1);
+
+    /** Empty if the log has no sound old segment with events yet. */
+    public static Optional<Forgery> plant(Path dataFolder, Dice dice) {
+        Path workshop = dataFolder.resolveSibling("forgery");
+        try (Stream<Path> files = Files.list(dataFolder.resolve("log"))) {
+            List<Path> segments = files.filter(file -> file.toString().endsWith(".log"))
+                    .sorted()
+                    .toList();
+            if (segments.size() < Wound.WARM_SEGMENTS + 2) return Optional.empty();
+            int chosen = dice.between(1, segments.size() - Wound.WARM_SEGMENTS - 1);
+            Path target = segments.get(chosen);
+            Files.createDirectories(workshop);
+            Path before = segments.get(chosen - 1);
+            for (Path file : List.of(before, sidecarOf(before), target)) {
+                if (Files.exists(file)) Files.copy(file, workshop.resolve(file.getFileName()));
+            }
+            List<Batch> replaced = forge(
+                    workshop,
+                    Long.parseLong(nameOf(target).substring(0, nameOf(target).indexOf('-'))));
+            if (replaced.isEmpty()) return Optional.empty();
+
+            var forgery = new Forgery(
+                    target, dice.percent(50), text(dice.oneOf(replaced).bytes()));
+            boolean inPlace = dice.percent(50);
+            put(workshop, target, inPlace);
+            if (forgery.withSidecar) put(workshop, sidecarOf(target), inPlace);
+            return Optional.of(forgery);
+        } catch (DamagedLogException notFoundByItsNodeYet) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            Folders.delete(workshop);
+        }
+    }
+
+    public boolean isHealed() {
+        try {
+            return text(Files.readAllBytes(file)).contains(genuine);
+        } catch (IOException beingReplaced) {
+            return false;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the swapped segment " + nameOf(file) + (withSidecar ? " and its sidecar" : "");
+    }
+
+    /** Rewrites the folder's last segment, which begins at {@code firstIndex}. Returns the batches that it had. */
+    private static List<Batch> forge(Path folder, long firstIndex) {
+        List<Batch> replaced = new ArrayList<>();
+        List<LogEntry> entries = new ArrayList<>();
+        try (var log = SegmentLog.open(folder, ROLLS_AT_ONCE)) {
+            ChainHead head = log.chainAt(firstIndex - 1);
+            for (long index = firstIndex; index <= log.lastIndex(); index++) {
+                LogEntry entry = log.entry(index);
+                if (log.chainAt(index).position() > head.position()) {
+                    replaced.add(Batch.parse(entry.payload()));
+                    Batch other = altered(replaced.getLast(), head);
+                    entry = new LogEntry(index, entry.term(), entry.kind(), other.bytes());
+                    head = other.head();
+                }
+                entries.add(entry);
+            }
+            if (replaced.isEmpty()) return replaced;
+            log.truncateAfter(firstIndex - 1);
+            log.append(entries.subList(0, 1));
+        }
+        try (var log = SegmentLog.open(folder, NEVER_ROLLS)) {
+            log.append(entries.subList(1, entries.size()));
+        }
+        // A segment gets its sidecar when the next one begins.
+        try (var log = SegmentLog.open(folder, ROLLS_AT_ONCE)) {
+            LogEntry last = entries.getLast();
+            log.append(List.of(new LogEntry(last.index() + 1, last.term(), LogEntry.Kind.NO_OP, new byte[0])));
+        }
+        return replaced;
+    }
+
+    private static Batch altered(Batch batch, ChainHead after) {
+        List<EncodedAppend> appends = new ArrayList<>();
+        batch.scan(new Batch.Visitor() {
+            @Override
+            public void key(long first, long last, byte[] bytes, int offset, int length) {
+                appends.add(EncodedAppend.of(
+                        new String(bytes, offset, length, StandardCharsets.UTF_8),
+                        LongStream.rangeClosed(first, last)
+                                .mapToObj(position ->
+                                        altered(batch.event(position).event()))
+                                .toList()));
+            }
+
+            @Override
+            public void type(long position, byte[] bytes, int offset, int length) {}
+
+            @Override
+            public void tag(long position, byte[] bytes, int offset, int length) {}
+        });
+        return Batch.seal(after, batch.term(), batch.timestampMillis() + 1, appends);
+    }
+
+    private static Event altered(Event event) {
+        byte[] data = event.data().sharedArray().clone();
+        if (data.length > 0) data[data.length - 1] ^= 1;
+        return event.withData(Data.wrap(data));
+    }
+
+    /** A node that has the file open sees it at once if it is overwritten, and only later if it is renamed over. */
+    private static void put(Path workshop, Path target, boolean inPlace) throws IOException {
+        Path forged = workshop.resolve(target.getFileName());
+        if (inPlace)
+            Files.write(target, Files.readAllBytes(forged), StandardOpenOption.WRITE, StandardOpenOption.CREATE);
+        else Files.move(forged, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static Path sidecarOf(Path segment) {
+        return segment.resolveSibling(nameOf(segment).replace(".log", ".offsets"));
+    }
+
+    private static String nameOf(Path file) {
+        return String.valueOf(file.getFileName());
+    }
+
+    private static String text(byte[] bytes) {
+        return new String(bytes, StandardCharsets.ISO_8859_1);
+    }
+}
