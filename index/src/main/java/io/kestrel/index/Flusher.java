@@ -118,8 +118,7 @@ final class Flusher {
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
-            // This read may fail and bring us back here. What follows must happen only once, or stubs would count
-            // double.
+            // This read may fail and be retried, so it comes before the stubs, which must count each part once.
             KeyHorizon horizon = horizonAfter(frozen.part());
             // A node that is far behind has no readers, and no time to prepare for them.
             files.stubs.update(frozen, files.seenTerms, memory.partsToFlush() == 1);

@@ -139,7 +139,8 @@ final class ReadAhead implements Closeable {
             ByteBuffer aligned = SPARE_BUFFERS.poll();
             if (aligned == null)
                 aligned = Arena.ofAuto().allocate(MAX_WINDOW_BYTES, ALIGNMENT).asByteBuffer();
-            windowBytes = fill(aligned.clear(), offset);
+            // A short file has a short window, and may have grown since.
+            windowBytes = Math.min(window.length, fill(aligned.clear(), offset));
             aligned.get(0, window, 0, windowBytes);
             SPARE_BUFFERS.offer(aligned);
         } else {
@@ -165,8 +166,8 @@ final class ReadAhead implements Closeable {
     }
 
     private int fillAtOnce(ByteBuffer buffer, long offset) throws IOException {
-        // Direct I/O refuses to begin within a block, even just to report the end of the file.
-        while (buffer.hasRemaining() && offset + buffer.position() < file.size()) {
+        // Direct I/O refuses to begin within a block, which is where a read stops at the end of a growing file.
+        while (buffer.hasRemaining() && offset + buffer.position() < Math.min(size, file.size())) {
             if (file.read(buffer, offset + buffer.position()) < 0) break;
         }
         return buffer.position();
