@@ -34,7 +34,7 @@ nothing is held.
 - `SimulationTest` runs the real rule classes under a small Raft: 2,000 seeds for each of four cluster shapes in every build. It catches five planted
   bugs, the rarest after 1,843 seeds. One longer run, of 100,000 further seeds a shape, found nothing.
 - It runs the same seeds again with heartbeats and pulses, which tell a follower of commits and so can confirm it, and with an operator who vouches for
-  sound disks at any moment. Three more planted bugs are caught there, among them vouching for an old disk. `--accept-loss` is not simulated: it promises nothing.
+  sound disks at any moment. Three more planted bugs are caught there, among them vouching for an old disk, and 50,000 further seeds a shape found nothing. `--accept-loss` is not simulated: it promises nothing.
 - `RejoinTest` does the same to JRaft over sockets. With every node trusted, five of its seven scenarios fail.
 
 **Wrong guesses.** We expected random walks to find every removed rule; a million missed two, which are now scripted. We expected the rules to
