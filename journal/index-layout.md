@@ -26,6 +26,7 @@ covered; and tags were 64-bit hashes, of which about 20 pairs collide among 27 b
 - **Sealed blocks.** Each new posting elects its tag with a chance of 1 in 256. An elected tail is read, and full blocks
   are cut off its front. So tails stay short and nobody has to know their lengths. Every block and tail begins with the
   tag's running count for each type: a count over all history is one look-up, and over any range three (`ReadCostTest`).
+- **Sweeps.** In quiet moments, tails that lie in pieces in many runs are sealed too: see [a long log](long-log.md).
 - **Type codes.** The first 1,023 types get a code, stored in each posting. Later types still work, by intersecting lists.
 - **Memory.** Recent events are in primitive arrays with one writer and no reader locks. A part of 48 MB at most is
   frozen, sorted, and ingested atomically with the chain head that it ends at.
@@ -70,7 +71,10 @@ event: 0.5 to 0.8 on the writer, the rest in flushes and compaction.
 - *The block cache's lock is what makes an absent tag slow.* `HyperClockCache` changed nothing (15.2 against 15.0 µs).
   The time goes in cache misses, a few for each sorted run.
 - *Unpartitioned filters for fresh files will help.* No gain that showed above the noise (12.0 against 12.2 µs).
-  Unpartitioned filters for all files did help (8.9 µs), but a cold look-up would then read megabytes.
+  Unpartitioned filters for all files did help (8.9 µs), but a cold look-up would then read megabytes. That verdict was
+  itself wrong once parts had grown to 128 MiB. A count on a fan, averaged over a build of 40M events, took 35 µs, and 22 with
+  whole filters in fresh files, which they now have. At most 12 or 8 sorted runs gave 31 and 26, but would write far more
+  at 30 billion events; `HyperClockCache` again gave nothing.
 - *One thread can write a flush.* It took 0.7 µs an entry, and capped `spread` at 0.48M events/s. Loading entries in
   groups and writing three slices at once gave 1.0M, until compaction falls behind.
 

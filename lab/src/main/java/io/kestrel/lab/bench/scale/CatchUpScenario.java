@@ -33,8 +33,11 @@ public final class CatchUpScenario implements Scenario {
     /** The gRPC address of a voter on another machine, which someone else starts at the given time. */
     public record Elsewhere(String address, Instant startsAt) {}
 
-    /** @param requireAlive throws if the node is known to have ended */
-    private record Absentee(String address, Runnable start, Runnable requireAlive) {}
+    /**
+     * @param awaitCalm returns when the calm is to begin
+     * @param requireAlive throws if the node is known to have ended
+     */
+    private record Absentee(String address, Runnable awaitCalm, Runnable start, Runnable requireAlive) {}
 
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Chart BEHIND = new Chart("Events that the returning node has yet to index", false);
@@ -69,13 +72,17 @@ public final class CatchUpScenario implements Scenario {
         try (TestBed bed = TestBed.open(run, "the return").continuingPast();
                 OnSale sale = OnSale.start(bed, absence.plan())) {
             sale.warmUp();
-            Duration spare = Duration.between(Instant.now(), away.startsAt).minus(absence.calm());
-            if (spare.isNegative())
-                throw new ClusterException("The warm-up and the calm end " + (1 - spare.toSeconds())
-                        + " s after --at. Give a later time.");
-            Pacer.sleep(spare);
-            measure(run.report(), bed, sale, new Absentee(away.address, () -> {}, () -> {}), absence);
+            Runnable awaitCalm = () -> sleepUntil(away.startsAt.minus(absence.calm()));
+            measure(run.report(), bed, sale, new Absentee(away.address, awaitCalm, () -> {}, () -> {}), absence);
         }
+    }
+
+    private static void sleepUntil(Instant time) {
+        Duration spare = Duration.between(Instant.now(), time);
+        if (spare.isNegative())
+            throw new ClusterException(
+                    "The warm-up and the calm end " + (1 - spare.toSeconds()) + " s after --at. Give a later time.");
+        Pacer.sleep(spare);
     }
 
     private static void runHere(Run run, Absence absence) {
@@ -102,7 +109,12 @@ public final class CatchUpScenario implements Scenario {
                 Runnable requireAlive = () -> {
                     if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
                 };
-                measure(run.report(), bed, sale, new Absentee(away.spec().grpc(), away::start, requireAlive), absence);
+                measure(
+                        run.report(),
+                        bed,
+                        sale,
+                        new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive),
+                        absence);
             }
         }
     }
@@ -126,16 +138,20 @@ public final class CatchUpScenario implements Scenario {
 
     private static void measure(Report report, TestBed bed, OnSale sale, Absentee away, Absence absence) {
         Duration patience = absence.patience();
-        var doubter = new Doubter(bed, away.address);
-        Phase before = sale.measure(absence.calm());
-        long termBefore = bed.status().term();
-        long missed = bed.ledger().highestAcknowledged();
         var reached = new AtomicLong();
-        bed.timeline().gauge(BEHIND, away.address, () -> (double) bed.ledger().highestAcknowledged() - reached.get());
-        bed.timeline().mark("the voter returns");
-
+        Phase before;
         Phase during;
-        try (doubter) {
+        long termBefore;
+        long missed;
+        try (var doubter = new Doubter(bed, away.address)) {
+            termBefore = bed.status().term();
+            away.awaitCalm.run();
+            before = sale.measure(absence.calm());
+            missed = bed.ledger().highestAcknowledged();
+            bed.timeline()
+                    .gauge(BEHIND, away.address, () -> (double) bed.ledger().highestAcknowledged() - reached.get());
+            bed.timeline().mark("the voter returns");
+
             during = sale.measure(() -> {
                 doubter.start();
                 away.start.run();
