@@ -1,32 +1,27 @@
-# Catching up stays in Raft, at a pace
+# Catching up stays in Raft, compressed and at a pace
 
 ## The problem
 
-A voter that returns millions of events behind was fed by the leader as fast as the link allowed. Where the link was the
-limit, every commit queued behind that stream: the median wait rose from 4.7 to 27 ms.
+A voter that returns millions of events behind should take in a million a second, index included, and commits should hardly
+notice. Fed as fast as the link allowed, it made every commit queue behind that stream: the median wait rose from 4.7 to 27 ms.
 
-## Options
+Unless said otherwise, the runs had four machines of 8 cores, for three voters and the load. The on-sale ran at **a tenth of its
+scale** (12,000 appends a second), the voter lacked 20 to 30 million full-size events, and the others' files were not cached. The
+machines talk through a tunnel that carries about 225 MB/s, and share their hosts, so their speed varies by a factor of two.
 
-Four machines of 8 cores: three voters and the load. The on-sale ran at **a tenth of its scale** (12,000 appends a second),
-the voter lacked 20 to 30 million full-size events, and the others' files were not cached. The machines talk through a
-tunnel that carries about 225 MB/s and has long tails. One run each, except where two are given.
+## Two ways
 
-| Link capped at 1 Gbit/s | Events/s | Median ms, before → during | p99 in a typical second | p99 of the whole time | Longest gap |
-|---|---|---|---|---|---|
-| From the leader, unpaced (first 45 s) | 248,000 | 4.7 → 27 | 12 → 54 | 14 → 90 | 29 ms |
-| **From the leader, paced** (first 45 s) | 188,000 | 5.9 → 8.2 | 12 → 24 | 14 → 147 | 305 ms |
-| Sealed segments copied from a follower | 255,000 for the copy | 6.3 → 8.3 | 14 → 27 | 47 → 36 | 93 ms |
-
-| No cap | Events/s | Median ms | p99 before → during → in the 8 s after | Longest gap |
+| Link capped at 1 Gbit/s, one run each | Events/s | Median ms, before → during | p99 | Longest gap |
 |---|---|---|---|---|
-| Unpaced, and ready as soon as it is right | 551,000 | 3.5 → 4.2 | 19 → 12 → 153 | 13 ms |
-| **Paced, and ready near the head** | 516,000 and 525,000 | 3.7 → 3.9, 3.4 → 3.7 | 15 → 671 → 28, 9.3 → 10.6 → 8.2 | 622 and 54 ms |
+| From the leader, unpaced (first 45 s) | 248,000 | 4.7 → 27 | 14 → 90 | 29 ms |
+| From the leader, paced (first 45 s) | 188,000 | 5.9 → 8.2 | 14 → 147 | 305 ms |
+| Sealed segments copied from a follower | 255,000 for the copy | 6.3 → 8.3 | 47 → 36 | 93 ms |
+| **From the leader, paced and compressed** | 512,000 | 8.6 → 11.3 | 21 → 36 | 27 ms |
 
-The copy was a throwaway script, and the index was built only afterwards, at 1.08 million events a second. Built alongside, it
-would have kept up. So on a capped link copying is a third faster than pacing, for the same waits: while a voter of three
-is away, the follower's link is on the way of every commit too. That is not worth a second way into the log, with its own
-rules for the tail, for crashes and for whom to believe. Raft's way already checks every batch against the hash chain, and
-resumes after a crash of either end (`LongAbsenceTest`).
+The copy was a throwaway script, and the index was built only afterwards. It was a third faster than pacing, for the same
+waits, and compressing would speed it up as much. But while a voter of three is away, the follower's link is on the way of every
+commit too. A third is not worth a second way into the log, with its own rules for the tail, for crashes and for whom to believe.
+Raft's way already checks every batch against the hash chain, and resumes after a crash of either end (`LongAbsenceTest`).
 
 The price: with no leader there is no catching up, and of three voters one must then come back before the third gains more.
 
@@ -37,25 +32,50 @@ Ten times a second, `CatchUpPace` compares how soon the other followers answer w
 that it slows by a fifth; otherwise it speeds up. It never goes below twice the log's growth, and doubles when nothing
 commits. Messages shrank from 1 MiB to 256 KiB, since a commit may queue behind one.
 
-## Ready too early
-
-A node was ready once it had applied an entry from after its start. That makes it right, but by then the log had grown by all
-that was appended while it caught up, and fresh reads that clients sent it waited. It now also waits until it has once been
+A node was at first ready once it had applied an entry from after its start. That makes it right, but by then the log had grown,
+and the fresh reads that clients sent it waited: the p99 was 153 ms in the 8 s after. It now also waits until it has once been
 near the head.
 
-## As far as the disks allowed
+## One bottleneck after another
 
-125 million small events behind, with no cap: 118 s, or **1.08 million events a second, index included.** The log arrived at 1.9
-million a second, and the index set the pace. The p99 was 14 ms, against about 10 in a calm second, and the longest gap 32 ms.
-After 16 s the node said that it needed 86 more, and took 102.
+| Found in the profile | Change |
+|---|---|
+| The link | Frames of 128 KiB or more are compressed with LZ4, four at a time, unless they stay on one machine (`Packing`) |
+| Two thirds of the follower's log writer went on getting fresh pages for the cache | Segments of old events are dropped from the cache, so its pages are used again and the index keeps its own |
+| The indexer read the log, spelled names and woke the subscriptions' thread itself | Another thread reads and spells ahead, which took adding from 0.70 to 0.53 µs an event; nobody is woken in vain |
+| A flush read its elected tails one by one, and compaction ran against its cap | When behind, many threads read, and the cap is four times as high |
+| The pace collapsed while the follower's JVM was cold, and took 3 s to recover | A pace that is not used is kept |
+| The leader waited for each 256 KiB from its disk | It reads a megabyte |
+
+*Wrong guesses.* Touching each name's list ahead of time, as is done for its slot, made the indexer slower in five pairs of runs out of six. Electing
+fewer tails in a hurry left them three times longer than `ReadCostTest` allows, and was dropped.
+
+## Figures
+
+Every run is listed. Each counts from the start of the process, which took 3 to 5 s before any event arrived.
+
+| 20 million full-size events | Events/s | Once under way | p99 ms, before → during | Longest gap |
+|---|---|---|---|---|
+| Before these changes | 648,000; earlier 516,000 and 525,000 | 770,000 | 46 → 183 | 35; earlier 622 and 54 ms |
+| With the first of them | 980,000; 964,000; 975,000 | 1.1 to 1.4 million | 38 → 22; 9.9 → 14; 29 → 19 | 15; 19; 18 ms |
+| With more, on hosts that had become busier | 808,000; 845,000; 898,000; 580,000 | 0.7 to 1.2 million | at most 1.2 times | 24; 14; 26; 52 ms |
+| With all, on those hosts | 753,000 | 0.9 million | 17 → 19 | 28 ms |
+
+So the later changes show in the profiles and in timings of the indexer alone, but not in these totals.
+
+**200 million small events,** at 7,200 appends a second: 205 s, or **990,000 a second.** The log had arrived after 81 s, and
+the index set the pace. The p99 was 20.9 ms before and 20.6 during, and the longest gap 55 ms. The node refused 15,554 reads, and
+answered the first ones after that rightly. After 16 s it said that it needed 160 more, and took 189.
+
+**At the full 120,000 appends a second,** with all four processes on 24 cores of one machine: 675,000 a second, and a longest
+gap of 36 ms. The two voters were overloaded before the third returned (a p99 of 4 s, and 48,000 calls refused), so its slowdown of 1.14
+says little. With everything on 8 cores, at a twentieth of the rate, it was 402,000 a second and a slowdown of 11.
 
 ## Missed
 
-- **1 million events a second** with full-size events. The tunnel was the limit, and the index never fell
-  behind it. `bench catchup` at scale 0.15, with all four processes on one such machine, gave 428,000 for
-  12 million full-size events and 719,000 for 30 million small ones, with its cores full; that was before pacing.
-- **200 million** events need 27 GB, and these disks had 24.
-- **No gap over 250 ms** failed in two of the four paced runs, once in each, and those stalls also set their p99. Only the last
-  run recorded TCP's retransmission timeouts. Its three worst seconds each had some, one of them before the voter had returned, and
-  no sync took 100 ms. So the tunnel is the suspect, but for the two gaps that is not shown.
-- Nothing here ran at the full 120,000 appends a second.
+- **A million events a second,** by 1% at 200 million, and by 2 to 42% at 20 million. What is left is the JVM's start and the one
+  thread that adds to the index, which waits for memory: 0.5 µs an event on a quiet host and 1 on a busy one. The next step is to share
+  a part's tags out among several tables, each with a writer.
+- **The two long pauses** of earlier runs were not explained, and did not come again in eleven runs across machines, one of them on the build that had had them. With a voter
+  away, each lost packet on the other follower's link holds up all commits. The tunnel does lose packets, and 305 and 622 ms
+  are close to one and two of TCP's timeouts (200, and 400 more). That is a likely cause, not a shown one.
