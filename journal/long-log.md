@@ -1,22 +1,58 @@
 # A long log
 
-`bench history` on machines of 8 cores, at **scale 0.15** (18,000 appends a second), with one voter, since a disk held only
-one copy. The node had 2 GiB, page cache included, for 12.3 GiB of files. The disks were virtual and fast, so a cold read may
+## The problem
+
+`bench history` should be at most 1.5 times slower on 100 million events than on 1 million. It was 1.57 on an early build, 2.8 to
+12 on a later one, and once 443. Direct reads were the suspect, wrongly.
+
+The runs are on machines of 8 cores at **scale 0.15** (18,000 appends a second), with one voter, since a disk held only
+one copy. The node had 2 GiB, page cache included, for 13 GiB of files. The disks were virtual and fast, so a cold read may
 have come from their host's memory.
+
+The profile showed the four read threads full, and so any small change tipped the queue over. A fan who buys now and then has
+a piece of their tail in every sorted run, and a look-up joins them all. That made 200 µs of processor time for a purchase,
+and about 100 MB/s of small reads from the disk.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| 32 read threads | Tried: p99 876 ms. The cores were then full, and subscribers and commits suffered too. |
+| A cache of each tag's counts | Helps the second look-up. In an on-sale most fans come once. |
+| Smaller blocks, so that flushes seal sooner | Not built: eight times the reads in every flush |
+| A second, small key for each tag | Not built: twice the entries in every flush |
+| Merge the whole index when idle | Not built: rewrites everything, and still leaves a kilobyte a fan to cache |
+| **Sweep: read the tails in order, and seal all but the end of each** | 35 MB/s from the disk, and half the processor time |
+
+**The sweep** (`Sweeper`) runs on the flusher's thread when that has nothing to do, for at most a quarter of the time, and begins again when
+the log has grown by a sixteenth. What it leaves under a tag is one value of about 30 bytes, at which a look-up stops. It
+changes no format, and the hand-over simulation sweeps too, with failures. The price: 3.5 more bytes an event until compaction drops
+the old pieces, and a seek for the rest when someone reads a swept tag's whole history.
+
+**Threads that wait for the disk get stand-ins** (`StandIns`), so a cold look-up delays only its own call. How long a task has
+run cannot tell a slow disk from a busy core, so the pool asks Linux for its threads' states, and only while work is waiting.
+Elsewhere it keeps its size.
+
+## Figures
+
+The past is written at full speed, and then given the time to finish its sweep, about 35 s.
 
 | 1 million → 100 million events | Median ms | p99 ms | Slowdown | Ready after a kill |
 |---|---|---|---|---|
-| Before the change below, for 30 s | 1.1 → 1.7 | 8.4 → 13 | 1.57 | 1.1 → 1.1 s |
-| A later build, for 20 s, on three machines | 1.4 → 2.0 | 8.0 → 23 | 2.8 | 0.9 → 0.9 s |
-| | 1.2 → 2.2 | 6.7 → 81 | 12 | 0.8 → 1.4 s |
-| | 1.4 → 2.3 | 8.0 → 89 | 11 | 1.0 → 1.1 s |
+| On three machines | 3.7 → 4.0 | 9.7 → 11.5 | **1.19** | 1.4 s |
+| | 4.6 → 4.8 | 13.8 → 17.0 | **1.23** | 1.5 s |
+| The third shared a busy host | 7.7 → 8.0 | 33.6 → 50.5 | just over 1.50 | 2.0 s |
+| The same, on a slightly earlier build | 3.4 → 11 | 20 → 67 | 3.3 | 2.6 s |
+| The same, on a later build | 6.4 → 6.3 | 30 → 32 | **1.06** | 2.1 s |
+| Not swept beforehand: the node does it under load | 5.3 → 7.6 | 21 → 39 | 1.9 | 1.7 s |
+| Three voters, scale 0.06, 45 million events, 1.5 GiB each | 3.6 → 4.2 | 10 → 18 | 1.8 | 4.9 s |
+| The same, while the host starved the machine: even at 200 appends a second, the driver ran 8 ms late | 2.9 → 21 | 6.6 → 108 | 16 | 8.8 s |
 
-**The slowdown of 1.5 is missed in every run,** and why the later ones are worse is not known: that build has the change
-below and many others. On the long log the node used 4 cores. In the later runs it was also overloaded after its restart, with a
-backlog and cold caches, and 26,000 to 81,000 calls were refused; all audits passed. The index took 21 bytes an event.
+**So the target is met where cores are to spare, and missed where they are not.** The long log still costs more processor time,
+mostly for reading each seat's latest event from the disk. Nothing here ran at the full rate. The index took 21 to 25 bytes an event.
 
-Three voters on one machine, at scale 0.08 with 1.5 GiB each, were no slower on 30 million events than on 1 million (p99 of 5
-against 14 ms, which shows the noise). A killed leader was ready again in 1.7 and 3.1 s.
+Three more runs gave 0.65, 1.09 and 0.59, and do not count. The short log came first, and met the crowd with the driver's code
+not yet compiled. The benchmark now rehearses.
 
 ## Reading in order goes round the page cache
 
@@ -36,8 +72,12 @@ Reading every batch of a cold log of 14.5 GB on one thread, checksums included, 
 | Through the cache | 291 | 14,545 MB |
 | **Round it** | 1,385 | 55 MB |
 
-These machines are slow to touch fresh memory, which widens the gap in speed. `dd` read a file just written at 4,100 MB/s. One client gets
-about 1.1 million small events a second, or 120 MB/s, far from either; several can each read a range.
+These machines are slow to touch fresh memory, which widens the gap in speed. `dd` read a file just written at 4,100 MB/s.
+
+Through the API, on an idle node with nothing cached, one client read 7 GB of full-size events at 330 to 420 MB/s, two at 840
+and four, each with a range, at 1,280. That disk gave one thread 1,430. A pass after the first left 115 to 190 MB more in the page cache. Under the
+on-sale, purchases' p99 during such a read was little worse on the long log than on the short one (21 to 72 against 20 to 51 ms in five runs; over 100 in the other three).
+The index's scrubber goes round the cache as well.
 
 The first version leaked native memory; see [bugs](bugs.md). A test that watched the address space could not tell that
 from the allocator's own growth, and was dropped. `bench history --cgroup` does catch it.
@@ -48,27 +88,9 @@ Where a file system has no direct I/O, the same code reads through the cache. Th
 ## What a start reads
 
 The last segment, the entries after the checkpoint, and the index's last unflushed parts. JRaft is shown the checkpoint as a
-snapshot. Only the listing of segments grows with the log: 94,000 of them, as many as 30 billion events fill, took 0.5 s from
+snapshot. The filter of all tags is refilled in the background. Only the listing of segments grows with the log: 94,000 of them, as many as 30 billion events fill, took 0.5 s from
 a file system in memory. `ThirtyBillionTest` runs real nodes across position 7 × 2³², and found nothing.
 
 A new leader has no cache of its own to fill: every voter keeps the same index and answers its share of the decision reads.
-Still, in that run of three voters the p99 was 41 ms in the 10 s after the election, the old leader's restart included. An
-earlier one at scale 0.15, with the cores full, had 2.3 s.
-
-## Compression would pay, and is not built
-
-64 MB of a sealed segment of the benchmark's events, on one core of a busy machine:
-
-| | Ratio, 300 bytes of data | Ratio, 16 bytes | Compress, MB/s | To read one event, µs more |
-|---|---|---|---|---|
-| LZ4, 4 KiB blocks | 2.3 | 2.0 | 480 | 1.4 |
-| LZ4, 64 KiB | 2.6 | 2.2 | 600 | 19 |
-| Zstandard 1, 4 KiB | 3.1 | 2.6 | 190 | 8 |
-| Zstandard 1, 16 KiB | 3.6 | 2.9 | 280 | 18 |
-
-That would turn 12 TB into 3 to 5, for a third of a core at the peak. The data flatters it: the seats of one order carry the same
-bytes. A first try gave 5.1 in place of 3.6, because releases also repeated their holds' data.
-
-It is left out because repair rests on every replica having each entry at the same offset, so that damage can be overwritten where it
-lies. Compressed segments need a second format, with its own repair and a crash-safe swap, and those need fault runs of their
-own. A file system that compresses needs none of that.
+With three voters, the p99 in the 10 s after the election, the old leader's restart included, was 35 and 48 ms on the long log, and
+38 and 59 on the short one. A sole voter is another matter: it returns to a backlog with a cold JVM, on any log, and for some seconds calls wait or are refused.
