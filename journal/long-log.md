@@ -93,4 +93,4 @@ a file system in memory. `ThirtyBillionTest` runs real nodes across position 7 Ã
 
 A new leader has no cache of its own to fill: every voter keeps the same index and answers its share of the decision reads.
 With three voters, the p99 in the 10 s after the election, the old leader's restart included, was 35 and 48 ms on the long log, and
-38 and 59 on the short one. A sole voter is another matter: it returns to a backlog with a cold JVM, on any log, and for some seconds calls wait or are refused.
+38 and 59 on the short one (304 and 18 in the starved run). A sole voter is another matter: it returns to a backlog with a cold JVM, on any log, and for some seconds calls wait or are refused.
