@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Threads for work that may wait on the disk. Clients take turns, and none gets more than half the threads, so one
@@ -24,6 +25,7 @@ public final class FairPool implements AutoCloseable {
     private static final long LONG_WALKERS = Long.MIN_VALUE;
     private static final long LONG_WALK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MOST_STAND_INS_PER_THREAD = 15;
+    private static final int MOST_SPINS = 400;
 
     private final ReentrantLock lock = new ReentrantLock();
     /** The thread that went idle last is woken first. Its core's cache is still warm, and the others can sleep on. */
@@ -38,6 +40,7 @@ public final class FairPool implements AutoCloseable {
     private final Thread.Builder newThreads;
     private final Supplier<DiskWait> diskWaitOfThisThread;
     private final StandIns standIns;
+    private @Nullable Condition waking;
     private int wantedThreads;
     private int threads;
     private int idleThreads;
@@ -87,7 +90,7 @@ public final class FairPool implements AutoCloseable {
     }
 
     private boolean enqueue(Task<?> task) {
-        lock.lock();
+        acquire();
         try {
             Client client = clients.get(task.caller().client());
             // A client may hold only as much as is still free, so there is always room for one that holds little.
@@ -104,7 +107,7 @@ public final class FairPool implements AutoCloseable {
     }
 
     private boolean hasBacklog() {
-        lock.lock();
+        acquire();
         try {
             return runnable.size() > idleThreads;
         } finally {
@@ -115,7 +118,7 @@ public final class FairPool implements AutoCloseable {
     /** Threads that are no longer wanted end after their next task. */
     private void keepStandIns(int count) {
         List<Thread> added = new ArrayList<>();
-        lock.lock();
+        acquire();
         try {
             wantedThreads = usualThreads + Math.min(count, MOST_STAND_INS_PER_THREAD * usualThreads);
             for (; threads < wantedThreads; threads++) added.add(newThreads.unstarted(this::work));
@@ -140,7 +143,7 @@ public final class FairPool implements AutoCloseable {
         Client client = null;
         while (true) {
             Task<?> task;
-            lock.lock();
+            acquire();
             try {
                 if (client != null) finished(client);
                 if (threads > wantedThreads && !closed) {
@@ -154,6 +157,7 @@ public final class FairPool implements AutoCloseable {
                     woken.awaitUninterruptibly();
                     // In case it woke for no reason.
                     idle.remove(woken);
+                    if (woken.equals(waking)) waking = null;
                 }
                 idleThreads--;
                 client = runnable.pollFirst();
@@ -162,7 +166,8 @@ public final class FairPool implements AutoCloseable {
                 client.running++;
                 task = client.tasks.removeFirst();
                 queued--;
-                if (offerTurn(client)) wakeOne();
+                offerTurn(client);
+                if (!runnable.isEmpty()) wakeOne();
             } finally {
                 lock.unlock();
             }
@@ -170,8 +175,21 @@ public final class FairPool implements AutoCloseable {
         }
     }
 
+    /** One at a time: each passes the word on if it finds more work than it takes, which is cheaper for an event loop. */
     private void wakeOne() {
-        if (idle.pollFirst() instanceof Condition thread) thread.signal();
+        if (waking == null && idle.pollFirst() instanceof Condition thread) {
+            waking = thread;
+            thread.signal();
+        }
+    }
+
+    /** It is held for a microsecond, and a thread that went to sleep over that would be gone for fifty. */
+    private void acquire() {
+        for (int spin = 0; spin < MOST_SPINS; spin++) {
+            if (!lock.isLocked() && lock.tryLock()) return;
+            Thread.onSpinWait();
+        }
+        lock.lock();
     }
 
     private void finished(Client client) {
@@ -207,10 +225,10 @@ public final class FairPool implements AutoCloseable {
     @Override
     public void close() {
         standIns.close();
-        lock.lock();
+        acquire();
         try {
             closed = true;
-            while (!idle.isEmpty()) wakeOne();
+            idle.forEach(Condition::signal);
         } finally {
             lock.unlock();
         }
