@@ -5,6 +5,7 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -21,7 +22,7 @@ public final class NappingIo implements IoHandler {
     /** Having run for this long, it takes the shortest nap that there is, even if it has work. */
     private static final long STINT_NANOS = 500_000;
 
-    /** It is busy if its sockets are ready this often, on average. */
+    /** It is busy if a socket is ready, or another thread has a task for it, this often, on average. */
     private static final long BUSY_GAP_NANOS = 250_000;
 
     private static final long REVIEW_NANOS = 10_000_000;
@@ -47,6 +48,7 @@ public final class NappingIo implements IoHandler {
     private long wokeNanos = System.nanoTime();
     private long reviewedNanos = wokeNanos;
     private long readySinceReview;
+    private final AtomicInteger tasksSinceReview = new AtomicInteger();
     private boolean busy;
 
     private NappingIo(IoHandler io) {
@@ -73,7 +75,7 @@ public final class NappingIo implements IoHandler {
 
     private void review(long nowNanos) {
         if (nowNanos - reviewedNanos < REVIEW_NANOS) return;
-        busy = readySinceReview * BUSY_GAP_NANOS > nowNanos - reviewedNanos;
+        busy = (readySinceReview + tasksSinceReview.getAndSet(0)) * BUSY_GAP_NANOS > nowNanos - reviewedNanos;
         readySinceReview = 0;
         reviewedNanos = nowNanos;
     }
@@ -100,6 +102,7 @@ public final class NappingIo implements IoHandler {
 
     @Override
     public void wakeup() {
+        tasksSinceReview.incrementAndGet();
         io.wakeup();
     }
 
