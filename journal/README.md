@@ -16,6 +16,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 
 - [log-format](log-format.md): one set of files as both Raft log and event store
 - [index-layout](index-layout.md): a tag's history is one point look-up
+- [index-stubs](index-stubs.md): an active tag's counts stay in memory, current with every flush
 - [index-compaction](index-compaction.md): why the index compacts in tiers
 - [long-log](long-log.md): 100 million events with cold caches, and reading it all
 - [compression](compression.md): why that is left to the file system

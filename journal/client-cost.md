@@ -62,7 +62,7 @@ both adopted later, for every process and on measurements at full size; see [the
 | Buyers on the event loops, before anything else, with at most 64 in a turn | 66, against 63 | With so few in a turn a backlog never shared messages, and buyers started 280 ms late. Now 2,048. |
 | A generator's tick of 1 ms, not 0.5 | 54, against 55 | |
 | io_uring with a buffer ring ([patch](paths/io-uring-client/client.patch)) | 55, against 55 | The cost is TCP's own, not that of entering the kernel. |
-| [Napping](paths/napping-event-loops/Napping.java) for 0.45 or 0.9 ms, in the clients alone | 61, 52 and 51, 58, against 57, 60 | Bystanders' p99 was worse in every run. |
+| Napping for 0.45 or 0.9 ms, in the clients alone | 61, 52 and 51, 58, against 57, 60 | Bystanders' p99 was worse in every run. |
 | ZGC | 64, against 66 | |
 | The parallel collector, with 2 GiB or 16 MiB for young objects | 56 and 89, against 59 | |
 | Allowing uncommon traps again (scale 0.15) | 72, 72, against 74, 66 | Encoding a read in a tight loop takes half as long with them, 530 ns. But the crowd makes the compiler start again: p99 251 and 179 ms, against 180 and 119. |

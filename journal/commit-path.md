@@ -42,3 +42,16 @@ The design warns that a leader can apply an entry before its disk has it. A foll
 moves its commit index while its disk still holds a deposed leader's entry at that index. Reading "position 41" from the
 file then returns an event that never committed. So recent batches stay in memory until the disk holds that very index
 and term. `CommitPathTest.whatWasAppliedIsServedThoughTheDiskStillHoldsADeposedLeadersEvents` stages it.
+
+## The window looks at no string
+
+The window began as hash maps of strings, and the serial step took 5 µs an append against the spike's 1. Nearly all of that was
+waiting: every event, list and string had last been in the cache of the core that decoded it, 250 ns away.
+
+Now the thread that resolves an append also lays its names out flat, with their hashes (`Footprint`). The serial step links those
+hashes into chains, and probes them for the hashes that the condition watches. Usually none is there since the findings' head, and the
+condition holds. Only a hit makes it compare strings, so no hash is trusted; the simulation runs every seed again with most
+hashes colliding. The step went from 5 to 2.9 µs an append in the on-sale, and is 1.5 in `spread`.
+
+We also thought of letting the window alone check any clause whose `after` it reaches, and sparing the index. It would save a
+seventh of a core, and move the crowd's doomed appends from the event loops to the one serial thread, so we did not.

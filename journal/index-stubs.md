@@ -1,0 +1,41 @@
+# Stubs: an active tag's counts stay in memory
+
+## The problem
+
+A purchase asks about all of history: how many tickets has this fan taken and given back, and what last happened to this seat?
+Once a tag's events have left the index's memory, each question is a look-up in RocksDB, which asks a filter in every run. So
+the on-sale got dearer with each flush. At 100,000 appends a second, a follower's reads took 0.7 cores at first and 1.9 after two
+minutes, 55% of it in RocksDB and most of that in the filters of 13 runs. The p99 then jumped from 50 to 610 ms.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| Keep more flushed parts in memory | No new code | 100 to 200 bytes an event, and a probe of every part. It only puts the day off. |
+| Compact sooner, or pin the filters | Helps cold tags too | About half the cost would remain. Not tried here; the [sweep](long-log.md) does the like for old tails. |
+| A cache of tails, emptied by each flush | Simple | A fan comes back about once a minute, and a flush every six seconds. |
+| **A cache of each tail's end, which every flush updates** | About 40 bytes a tag, one load from memory | The flush does more, and a stale entry would be a wrong answer. |
+
+Only the last was built.
+
+## The choice
+
+A stub is an ordinary posting block: the counts by type, then the last two postings. So the code that reads tails reads stubs
+too, and goes to the files only for a position that lies before them. Stubs live in `Buckets`, a byte array with no objects for the
+collector to visit. A third of the index's memory, 400 MiB on a large node, holds about ten million.
+
+Three rules keep them true.
+
+1. A flush updates every stub of its tags before readers hear of that flush.
+2. A reader may add the stub of a tail that it has read only if no later flush has begun. That is checked under the bucket's lock.
+3. A tag gets a stub from a flush only if no earlier flush can have held it.
+
+## Results
+
+The same run: reads 0.9 cores after two minutes, with no drift, and flushes 0.1 cores dearer. When nearly every tag is new, as in
+`spread`, stubs are never used and cost a quarter of a core at 220,000 a second. A node that is catching up makes none.
+
+## What failed
+
+A flush that was tried again after its last step had failed updated the stubs twice, so a count of 3 became 6. A review found it, not
+the simulation, whose store did not fail at that point. See [bugs](bugs.md).
