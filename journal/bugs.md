@@ -49,3 +49,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A decision that the client refused at once, in an overload or when closed, came back with an empty key. A caller that was settling an Unknown with the key of each outcome lost it. Found by review. `DecideTest.aDecisionThatIsNeverBegunKeepsItsKey`
 - A check of the last segment, which reads past the page cache, could fail if the segment grew meanwhile: with a false report of a bad disk, or, while the segment was shorter than one read, with an exception that stops the node. It now reads only as far as the file reached at first. Found by review. `ReadAheadTest`
 - Each flush left a file of time-ordered keys that compaction hardly ever took, so a quiet node would have gathered a million small files a year. Found by listing an index of 100M events. Small flushes now write one file. `FileCountTest`
+- A node whose gRPC loops were busy accepted about five connections a second, and clients that heard nothing connected again faster than that, so many never reached the leader while the load lasted. `ExchangeTest.newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy`

@@ -91,8 +91,8 @@ chosen on this very storm, and leave little room under its half second. A client
 second. Smaller first groups also made the plain storm fairer between servers, from 0.52 of pairs in order to 0.87.
 
 **Where it still misses.** On the 8-core machine the benchmark's own single storm had a slowdown of 2.2 to 12 (`storm`, 11 runs)
-and 2.8 to 7 (`storm-plain`, 5 runs), over several versions of the waves. The worst moment is when the code runs out. The paths
-that refuse are then still being compiled, and the compilers take a good part of so few cores; a naive storm there is also too
+and 4.1 to 7 (`storm-plain`, 4 runs), over several versions of the waves. The worst moment is when the code runs out. Probably the paths
+that refuse are not yet compiled then, as the effect fades when storms are repeated; a naive storm there is also too
 short for its first quarter-second to fall outside the p99 (6.1).
 
 Tried without gain: a tenth of the time between looks at the client's sockets, and a lower priority for the compilers (2.4, 2.7

@@ -4,7 +4,8 @@
 election, and be back to normal 2 s after the load eases. The same should hold if the leader dies in mid-rush, and with clients
 that are not ours. Yet a burst that it can absorb within a second or so should cost nobody an answer.
 
-**Where it stands.** STANDS
+**Where it stands.** With cores of its own a healthy cluster keeps 83 to 93% of its peak, with our client or without. No run had an
+election that the kill did not cause. **The aim is still not met reliably**: the share after a kill is usually missed, and recovery often takes over 2 s.
 
 ## What made it collapse
 
@@ -13,6 +14,7 @@ Each of these makes a request cost more, or adds requests, the longer the queues
 | Cause | How we knew | Remedy |
 |---|---|---|
 | The node's queue stood in its sockets, where it has no age, and a loop could run tasks for a second without reading or writing | With bare clients: whole seconds with no answer, waits of 19 s, and no refusal | Streams are read at once into a `Backlog`, and take turns (`Rota`) |
+| A busy loop accepted about five connections a second, and a client that heard nothing for 10 s connected again | Accept queues of 150 to 200 stood on every node; for a minute a quarter of the appends went through followers, which costs the leader more | Connections are accepted on a thread of their own |
 | The client sent every new call at once | Waits grew by a second every second; 0.37 to 0.64 of the peak, and no recovery | `Throttle` |
 | A call that the client was going to refuse had been built, encoded and queued first | The client's thread was full while the nodes idled | It is refused on the caller's thread, before anything else |
 | Calls were sent in order with their time nearly up | In the fault run at full cores: 3.5 attempts a commit | Such a call is refused unsent |
@@ -45,17 +47,49 @@ on one node while old ones wait among the retries.
 
 | When to refuse | What happened |
 |---|---|
-| Never | The backlog of a 10 s rush takes 40 s to clear at half load |
+| Never | By arithmetic, the backlog of a 10 s rush takes 40 s to clear at half load |
 | After a wait of 1/40 of the timeout | An on-sale at capacity turned away 650,000 buyers who had 29 s left |
 | When the backlog grows by 2 s of work within 4 s, until the queue is short | At capacity with a leader frozen three times, 26,000 refusals, long after the cause had gone |
-| **The same, but not just after a change of leader, and only while demand exceeds what is served by a quarter** | 3,700 in the same run, which was 17% over capacity; waits reached 10 s of 30 |
+| **The same, but not just after a change of leader, and only while demand exceeds what is served by a quarter** | 3,700 in a like run, which committed 83% of what was offered; waits reached 10 s of 30 |
 
 The last is the default (`Overload`). An excess of less than a half is refused only once waits reach a third of the timeout, so
 it is not recovered from within 2 s.
 
 ## Measurements
 
-MEASURED
+`bench overload`, 400 servers. Misses are in bold, and every run that finished since the rules above took their final form is here.
+"Own" gave each node three cores of a 32-core machine (`--pin 0-2/3-5/6-8`). "Shared" gave the three nodes four cores of an 8-core
+virtual machine between them (`--pin 0-3`), and the driver the rest. Only the last rows have the thread that accepts connections.
+
+| Cores | Client | Peak /s | First rush | Share of peak | Recovery, s | Share after kill | Recovery, s | Calm p99, ms | Not sent |
+|---|---|---|---|---|---|---|---|---|---|
+| Own | ours | 169,367 | 3.0× | 0.83 | 0.25 | **0.53** | 0.5 | 85 | **286,759** |
+| Own | bare | 166,059 | 2.9× | 0.93 | **2.25** | **0.28** | **3.75** | 63 | **196,048** |
+| Shared | ours | 71,785 | 3.0× | 0.82 | **2.25** | **0.72** | 0.75 | 735 | 0 |
+| Shared | ours | 64,497 | 3.0× | 0.88 | **3** | **0.61** | 0.5 | 250 | 0 |
+| Shared | ours | 50,737 | 3.0× | **0.79** | 1 | 0.84 | 0.5 | 270 | 0 |
+| Shared | ours, profiled | 68,563 | 3.0× | 0.94 | no yardstick | **0.65** | no yardstick | refusals | 0 |
+| Shared | ours, 20 s | 76,488 | 2.4× | **0.77** | **4.25** | **0.72** | 1.5 | 42 | 0 |
+| Shared | bare | 71,996 | 2.0× | 0.81 | **2.5** | **0.61** | **4.5** | 493 | 0 |
+| Shared, accepting | ours | 72,882 | 1.4× | 0.81 | 1.75 | **0.48** | 1 | 156 | 0 |
+| Shared, accepting | ours | 68,296 | 3.0× | 0.90 | **2.75** | **0.25** | 0.75 | 1,632 | 0 |
+| Shared, accepting | bare | 82,441 | 3.0× | **0.57** | 1.75 | **0.54** | 1 | 389 | **118,998** |
+| Shared, accepting | bare | 91,549 | 2.8× | **0.45** | **3** | **0.35** | 1.25 | 256 | **476,475** |
+
+Before this work the one run with 400 servers had shares of 0.28 and 0.09, and 3.6 million calls unanswered. Of ten runs of the steps
+between, two met every target, but against a calm p99 of over 500 ms, and the worst had 0.53 and 0.26 and did not recover.
+
+- "Not sent" is calls that the driver never made, with 500,000 open. At these rates the 1.5 s for which a rush may still be a burst
+  piles up more than that. Every call that was made got an answer, or Refused with a time to retry.
+- The first rush is less than 3× when the peak was higher at its second measurement. The rush with the kill is always 3×.
+- With bare clients the followers serve reads whose appends the leader then refuses. On shared cores that takes the leader's time.
+- A high calm p99 makes recovery easy. On shared cores the index's flushes took 7 to 24% of the nodes' time in any 10 s, and the
+  compilers 7 to 35%. For seconds at a time they leave less than half of the peak, which is measured over only 5 s.
+
+**What remains.** After a kill two nodes do the work of three, and the new leader's code is cold. In the worst run it also refused
+40,000 appends a second for 9 s, which is just the trickle of retries that 400 clients allow themselves. Whether its index lagged or
+those appends had grown stale enough to need the disk was not established. Flushes do not yield to requests. The fall to under
+30,000 a second after a partition, on separate machines, was not run again; slow accepting is the likeliest cause.
 
 ## One client against the others
 
