@@ -47,6 +47,7 @@ The past is written at full speed, and then given the time to finish its sweep, 
 | Not swept beforehand: the node does it under load | 5.3 → 7.6 | 21 → 39 | 1.9 | 1.7 s |
 | Three voters, scale 0.06, 45 million events, 1.5 GiB each | 3.6 → 4.2 | 10 → 18 | 1.8 | 4.9 s |
 | The same, while the host starved the machine: even at 200 appends a second, the driver ran 8 ms late | 2.9 → 21 | 6.6 → 108 | 16 | 8.8 s |
+| That run again, with the same seed and log | 2.9 → 2.7 | 6.7 → 5.6 | **0.84** | 2.9 s |
 
 **So the target is met where cores are to spare, and missed where they are not.** The long log still costs more processor time,
 mostly for reading each seat's latest event from the disk. Nothing here ran at the full rate. The index took 21 to 25 bytes an event.
@@ -76,7 +77,7 @@ These machines are slow to touch fresh memory, which widens the gap in speed. `d
 
 Through the API, on an idle node with nothing cached, one client read 7 GB of full-size events at 330 to 420 MB/s, two at 840
 and four, each with a range, at 1,280. That disk gave one thread 1,430. A pass after the first left 115 to 190 MB more in the page cache. Under the
-on-sale, purchases' p99 during such a read was little worse on the long log than on the short one (21 to 72 against 20 to 51 ms in five runs; over 100 in the other three).
+on-sale, purchases' p99 during such a read was little worse on the long log than on the short one (10 to 72 against 18 to 51 ms in six runs; over 100 in the other three).
 The index's scrubber goes round the cache as well.
 
 The first version leaked native memory; see [bugs](bugs.md). A test that watched the address space could not tell that
@@ -92,5 +93,5 @@ snapshot. The filter of all tags is refilled in the background. Only the listing
 a file system in memory. `ThirtyBillionTest` runs real nodes across position 7 × 2³², and found nothing.
 
 A new leader has no cache of its own to fill: every voter keeps the same index and answers its share of the decision reads.
-With three voters, the p99 in the 10 s after the election, the old leader's restart included, was 35 and 48 ms on the long log, and
-38 and 59 on the short one (304 and 18 in the starved run). A sole voter is another matter: it returns to a backlog with a cold JVM, on any log, and for some seconds calls wait or are refused.
+With three voters, the p99 in the 10 s after the election, the old leader's restart included, was 20, 35 and 48 ms on the long log, and
+22, 38 and 59 on the short one (304 and 18 in the starved run). A sole voter is another matter: it returns to a backlog with a cold JVM, on any log, and for some seconds calls wait or are refused.
