@@ -73,12 +73,16 @@ virtual machine between them (`--pin 0-3`), and the driver the rest. Only the la
 | Shared | bare | 71,996 | 2.0× | 0.81 | **2.5** | **0.61** | **4.5** | 493 | 0 |
 | Shared, accepting | ours | 72,882 | 1.4× | 0.81 | 1.75 | **0.48** | 1 | 156 | 0 |
 | Shared, accepting | ours | 68,296 | 3.0× | 0.90 | **2.75** | **0.25** | 0.75 | 1,632 | 0 |
+| Shared, accepting | ours | 59,930 | 2.6× | 0.93 | **5.75** | **0.41** | 0.5 | 1,922 | 0 |
 | Shared, accepting | bare | 82,441 | 3.0× | **0.57** | 1.75 | **0.54** | 1 | 389 | **118,998** |
 | Shared, accepting | bare | 91,549 | 2.8× | **0.45** | **3** | **0.35** | 1.25 | 256 | **476,475** |
+| Shared, accepting | bare | 79,286 | 2.8× | **0.46** | **4.25** | **0.43** | 1.75 | 160 | **262,495** |
 
 Before this work the one run with 400 servers had shares of 0.28 and 0.09, and 3.6 million calls unanswered. Of ten runs of the steps
 between, two met every target, but against a calm p99 of over 500 ms, and the worst had 0.53 and 0.26 and did not recover.
 
+- The last six runs are worse than those before them, though every client now reaches the leader. Their build has other changes too,
+  and the cause is not known.
 - "Not sent" is calls that the driver never made, with 500,000 open. At these rates the 1.5 s for which a rush may still be a burst
   piles up more than that. Every call that was made got an answer, or Refused with a time to retry.
 - The first rush is less than 3× when the peak was higher at its second measurement. The rush with the kill is always 3×.
