@@ -63,31 +63,64 @@ replicas.
 
 ## Measured
 
-`bench fleet --nodes 1000` on 32 virtual machines of 8 cores, whose traffic runs through tunnels on those cores. Every
-process was small. **One run in four came to its end**, the first, with 72 MiB heaps, and passed every audit:
+Every run is listed. Several machines means virtual ones of 8 cores, whose traffic runs through a tunnel on one of those
+cores. Their hosts took up to a third of some machines' time ("steal"), and that shows in the figures.
 
-| Replicas | Buyers' p50 | p99 | Replica lag p99 | Leader sends | Replicas at each depth |
-|---|---|---|---|---|---|
-| 0 | 4.8 ms | 46.6 ms | | 5.91 MB/s | |
-| 10 | 5.1 | 17.8 | 51 ms | 5.89 | 10 |
-| 148 | 5.0 | 26.5 | 58 | 5.99 | 16, 128, 4 |
-| 595 | 4.9 | 42.6 | 85 | 6.03 | 16, 128, 451 |
+### 1,000 nodes
 
-Then 58 nodes were killed and 57 cut off, 58 of them inner nodes. All had healed 8.3 s after the faults ended, to one hash,
-and no subscriber saw a gap or a duplicate. A replica used 0.12 cores and at most 187 MiB, a server 140 MiB, a voter 202.
+`bench fleet --nodes 1000 --voter-hosts 2`, on 30 machines. Of four earlier runs only one ended (lag 85 ms, a voter at 202 MiB);
+in the others the leader [ran out of heap](small-nodes.md). Both runs since then ended, passed every audit, and answered every call.
 
-The slowdown of 0.92 says little. The p99 rose from stage to stage, and was worst in the last, which had no replicas. In
-a later run the leader stopped for a full collection of 50 ms every 3 s, which is enough to set the p99. The p50 is the
-better evidence that replicas cost the buyers nothing.
+| Replicas | Buyers' p50, p99 (ms) | Lag p99 | Leader sends | Buyers' p50, p99 | Lag p99 | Leader sends |
+|---|---|---|---|---|---|---|
+| | **`f4bcc54`, seed 1831** | | | **`67b8594`, seed 1919** | | |
+| 10 | 4.8, 17.5 | 19 | 5.66 MB/s | 9.5, 82.7 | 89 | 5.47 |
+| 148 | 4.4, 24.0 | 36 | 5.80 | 9.2, 70.8 | 125 | 5.61 |
+| 595 | 4.6, 27.9 | **498** | 5.75 | 11.9, 69.1 | 148 | 5.48 |
+| 595, with faults | 4.4, 44.1 | | | 14.3, 122 | | |
+| 0 | 4.6, 35.2 | | 5.81 | 15.8, 110 | | 5.48 |
+| Healed after | 9.3 s | | | 10.3 s | | |
+| Largest voter, replica, server | 197, 180, 118 MiB | | | 190, 173, 117 MiB | | |
 
-The other three runs had 68 MiB heaps, and each ended when **the leader ran out of heap**, in the last stage or the one
-before. With 595 replicas, before that, they gave a lag p99 of 268 ms (with the leak below), 99 and 103 ms, and the last two
-stayed within 197 MiB. In the one with a log of collections, the leader's live heap grew from 34 to 55 MiB over four stages.
-What grows is not known. Until it is, a leader of 400 clients needs more than a small heap.
+In each, 51 nodes were killed and 50 cut off, over half of them inner nodes. The 595 stood 16, 128 and 451 deep.
 
-At the full rate (`--large --rate 120000`, 40 servers, a machine for each voter and replica) five voters on these machines
-were overloaded with or without 10 replicas: 106,000 appends a second with them, 100,000 without, and waits of seconds.
-A replica used 0.9 cores and lagged by 92 ms at p50 and 1.2 s at p99. The audits passed.
+- The first run missed the lag. One machine with 31 replicas lost 20 to 31% of its time and had almost none to spare, which is
+  the likely cause. The bench has reported the lag by machine since: 134 ms on the median one and 399 on the worst.
+- **The slowdowns of 0.79 and 0.63 flatter the fleet.** The yardstick came last and had the worst p99. In the second run the
+  voters' machines lost from 1 to 24% of their time, the most at the end. Against the stage with 10 replicas, the p99 with 595
+  was 1.59 and 0.84 times as long, and the p50 0.94 and 1.25.
+- The second run's waits were twice the first's. Its machines were more starved, but its voters also used a third more processor
+  time. How much of that is the build was not separated.
+
+### 150 nodes on one machine
+
+| | Committed a second | Buyers' p99, with 85 replicas and with none | Lag p99 | Healed after |
+|---|---|---|---|---|
+| 24 cores | 2,000 | 166 and 10 ms: **a slowdown of 16** | 135 ms | 4.6 s |
+| 8 cores | 881 | 25.6 s and 182 ms; 520 calls unanswered | over 20 s | 29 s |
+
+Both passed every audit. Here the replicas take their 13 cores from the machine that the voters are on.
+
+### 10 replicas at 120,000 appends a second
+
+`bench fleet --large --rate 120000`, a machine for each voter and replica, and five for the servers.
+
+| Voters, servers | Committed a second | Buyers' p50, p99 | Lag p50, p99 | |
+|---|---|---|---|---|
+| 5, 40 | 106,000 | seconds | 92 ms, 1.2 s | An earlier build |
+| 3, 40 | 122,936 | 91, 2,408 | 68 ms, 13.5 s | Answers of 1 MiB; a follower lost 30% of its time. Stopped after one stage. |
+| 3, 10 | 121,139 | 56, 362 | 40, 972 ms | Answers of 8 MiB, uncompressed. Stopped after one stage. |
+| 3, 10 | 120,968 | 30, 300 | 65, 677 | `67b8594`. With no replicas 18, 76. With faults 9,403 calls were not sent. |
+| 5, 10 | 120,868 | 16, 117 | 27, 131 | `67b8594`. With no replicas 15, 81: a slowdown of 1.45. With faults 20, 108, and every call answered. |
+
+Every stage that is reported passed its audit. With three voters, two followers answer every decision's read and feed eight
+replicas, and their machines were 65 to 80% busy. So use five. A replica used 1.4 cores. Without
+replicas, the subscriber of the whole log fell 16 to 28 s behind; with them, under 1 s.
+
+The tunnel carried 160 to 250 MB/s on one connection and 480 to 990 on three or four, so its bandwidth was not the limit: a copy
+of the log is 72 MB/s before compression. Its rate of packets is one, which is why these runs have few servers. With 200 clients
+on one machine at half the rate, that machine's tunnel took 97% of its core and dropped packets, and TCP's round trip was 10 ms
+on the median connection and 56 ms on every tenth.
 
 ## What went wrong
 
