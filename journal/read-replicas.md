@@ -122,6 +122,26 @@ of the log is 72 MB/s before compression. Its rate of packets is one, which is w
 on one machine at half the rate, that machine's tunnel took 97% of its core and dropped packets, and TCP's round trip was 10 ms
 on the median connection and 56 ms on every tenth.
 
+### The on-sale on separate machines, without replicas
+
+`bench onsale --connect --warm-up 30 --seconds 30` at `67b8594`, with the driver on one more machine. "Zones" adds 1 ms to all that
+each voter sends, and so 2 ms to a round trip between two. Single runs on differing machines; every audit passed.
+
+| Committed a second | Voters | Bystanders' p50 | p99 of sales, refusals, bystanders | |
+|---|---|---|---|---|
+| 24,000 | 3 | 11.8 ms | 26, 210, 323 | |
+| | 3, zones | 13.4 | 31, 50, 32 | The driver's tunnel took 74% of its core |
+| | 5 | 10.1 | 26, 40, 25 | |
+| | 5, zones | 14.9 | 29, 110, 44 | |
+| 60,000 | 3 | 29 | 231, 429, 113 | The driver's two threads were full; later runs had four or five |
+| | 3 | 40 | 362, 679, 591 | A follower lost a third of its time, and clients shed 3,504 calls |
+| | 3 | 39 | 287, 333, 322 | |
+| | 3, zones | 43 | 322, 371, 354 | The driver's tunnel was full |
+| | 5 | 56 | 260, 434, 696 | That follower again; 3,298 shed |
+| | 5, zones | 52 | 309, 555, 457 | |
+
+The lower half measures the tunnel: with the servers on five machines, twice that rate had a p50 of 15 to 18 ms.
+
 ## What went wrong
 
 - A client subscribes before it has heard of any replica, and a subscription stays where it is. All 400 would have stayed
