@@ -50,3 +50,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A check of the last segment, which reads past the page cache, could fail if the segment grew meanwhile: with a false report of a bad disk, or, while the segment was shorter than one read, with an exception that stops the node. It now reads only as far as the file reached at first. Found by review. `ReadAheadTest`
 - Each flush left a file of time-ordered keys that compaction hardly ever took, so a quiet node would have gathered a million small files a year. Found by listing an index of 100M events. Small flushes now write one file. `FileCountTest`
 - A node whose gRPC loops were busy accepted about five connections a second, and clients that heard nothing connected again faster than that, so many never reached the leader while the load lasted. `ExchangeTest.newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy`
+- After a start or a freeze, HTTP connections waited seconds to be accepted, because the listener shared a loop with busy connections. It has a thread of its own. `HttpAppendTest.connectionsAreAcceptedWhileAllLoopsButOneAreBusy`

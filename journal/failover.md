@@ -58,15 +58,16 @@ never run there: the successor had not even loaded the class `Append`. And the s
 
 | `bench failover --scale 0.1`, every round, ms | Before | After |
 |---|---|---|
-| Stopped politely | 144, 166, 166, 182 | 49, 53, 52, 61, 50; on another machine 110, 78, 69, 35, 63 |
-| Killed | 273, 158, 168, 153 | 311, 232, 257, 283; 341, 208, 231, 184 |
+| Stopped politely | 144, 166, 166, 182 | `57f6f68`: 49, 53, 52, 61, 50, and on another machine 110, 78, 69, 35, 63. `5fd269f`: 86, 132, 92, 174, 73. `59c2909`: 104, 120, 84, 106, 119 |
+| Killed | 273, 158, 168, 153 | 311, 232, 257, 283; 341, 208, 231, 184; `5fd269f`: 134, 147, 162, 137, 172 |
 | Frozen | | 729, 706, 637, 635 |
 | Cut off | 824, 647, 623, 646 | 701, 642, 729, 694 |
 | A follower killed | 35, 45, 26, 23 | 35, 18, 25, 40 |
-| Rolling restart | 206 | 172; 113 |
+| Rolling restart | 206 | 172; 113; 101; 126 |
 
 No purchase went unanswered, and no election began without a fault. The machines differ in speed by up to 1.7 times, and the rest of the store became
-cheaper between the columns. A kill did not get quicker. In a rolling restart every successor is seconds old, and **it still misses 100 ms**.
+cheaper between the columns. **A polite stop and a rolling restart still miss 100 ms.** Why the later builds are slower than `57f6f68` is not known;
+they ran on a third machine, and were not timed alternately with it.
 
 Two things did not pay. Taking 2,000 made-up appends through a scratch sequencer at start, to warm it, gave 48 to 127 ms against 35 to 110 without,
 in alternating runs of five stops on two machines. And after a kill, 80 to 140 ms pass before the kernel closes the dead process's sockets, which

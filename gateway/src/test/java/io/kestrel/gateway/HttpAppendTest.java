@@ -131,6 +131,28 @@ class HttpAppendTest extends DoorTest {
     }
 
     @Test
+    void connectionsAreAcceptedWhileAllLoopsButOneAreBusy() throws IOException {
+        String post = "POST /v1/append HTTP/1.1\r\nContent-Length: 29\r\n\r\n{\"events\":[{\"type\":\"%s\"}]}";
+        int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            // Loops get connections in turn. A listener among them would have had the turn before the first.
+            for (int i = 0; i < loops; i++) sockets.add(rawHttp(""));
+            get("/v1/status");
+            for (Socket socket : sockets.subList(1, loops))
+                socket.getOutputStream().write(post.formatted("Stall").getBytes(StandardCharsets.UTF_8));
+            await("the other loops to be busy", () -> store.stalledThreads.get() == loops - 1);
+
+            for (int i = 0; i < loops; i++)
+                sockets.add(rawHttp("POST /v1/count HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"));
+
+            await("the free loop to serve a newcomer", () -> store.reads.get() > 0);
+        } finally {
+            for (Socket socket : sockets) socket.close();
+        }
+    }
+
+    @Test
     void anUnknownAnswerReturnsTheKeyThatWasMade() {
         store.forcedAnswer = new AppendResult.Unknown("the leader changed");
         Answer answer = append("{'events':[{'type':'A'}]}");
