@@ -20,6 +20,7 @@ final class Members {
     private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
     private static final int INCOMPLETE_REFRESH_TICKS = Loop.ticksIn(500);
     private static final int REPLICAS_KEPT = 2;
+    private static final int ONE_IN_THIS_MANY_HELP = 3;
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
     private final Route route;
@@ -114,7 +115,13 @@ final class Members {
             }
             if (promise > 0 && promise == best && ThreadLocalRandom.current().nextInt(++equals) == 0) chosen = node;
         }
-        return chosen;
+        // A follower that has lost its twin would otherwise take twice its share, which is more than the leader has to
+        // do.
+        boolean alone = equals == 1
+                && leader != null
+                && promise(leader) == best - 1
+                && snapshot.stream().filter(node -> node.voter).count() > 2;
+        return alone && ThreadLocalRandom.current().nextInt(ONE_IN_THIS_MANY_HELP) == 0 ? leader : chosen;
     }
 
     private int promise(Node node) {

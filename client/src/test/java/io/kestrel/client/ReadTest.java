@@ -60,6 +60,22 @@ class ReadTest {
     }
 
     @Test
+    void theLeaderTakesSomeReadsOffALoneFollower() {
+        List<KestrelClient> clients =
+                IntStream.range(0, 60).mapToObj(i -> cluster.connectAndSettle()).toList();
+        cluster.nodes.get(2).kill();
+        // By the end of this round every client has met the dead node, if it read there.
+        clients.forEach(client -> client.count(Query.ALL));
+        int byLeader = cluster.nodes.get(0).reads.get();
+        int byFollower = cluster.nodes.get(1).reads.get();
+
+        clients.forEach(client -> client.count(Query.ALL));
+
+        assertThat(cluster.nodes.get(0).reads.get()).isGreaterThan(byLeader);
+        assertThat(cluster.nodes.get(1).reads.get()).isGreaterThan(byFollower);
+    }
+
+    @Test
     void readsLeaveNodesThatAreCutOffOrFrozen() {
         KestrelClient client = cluster.connectAndSettle();
         cluster.nodes.get(1).cutOff();
