@@ -56,7 +56,14 @@ That was with 64 MiB of heap, down from 68. Beside the heap lie classes (32 MiB)
 stayed below 30 MiB, but the whole crept from 183 to 195 MiB, mostly in malloc. Five of those crowds in a row took it to 202.
 So the heap is now 60 MiB.
 
+Longer runs showed steps that came as the log doubled: at 6,000 appends a second the peak was 202 MiB by 1.5 GB of log, and 209 by
+3 GB, where it stayed until 4.5 GB. The likely cause is that a merge of index files holds the filters of the file that it writes.
+Those files now follow the size of the cache, as do a merge's read buffers. One run since, at 14,000 a second, had reached
+197 MiB at 2.9 GB.
+
 ## What remains
+
+That is little slack, and no small node has been watched on a longer log. Seven of the large crowds in a row took a leader to 199 MiB.
 
 The serial collector stops a small leader for about 55 ms every 8 s at 2,000 appends a second. That is close to 1% of the
 time, so the p99 of such a cluster moves between 12 and 50 ms from one run to the next (22 runs).

@@ -59,7 +59,8 @@ final class RocksSettings implements AutoCloseable {
                 .setNumLevels(LEVELS)
                 .setLevel0FileNumCompactionTrigger(MAX_SORTED_RUNS)
                 .setMaxSubcompactions(options.threads())
-                .setTargetFileSizeBase(128 * MIB)
+                // A merge keeps the filters and block indexes of the file that it is writing in memory.
+                .setTargetFileSizeBase(Math.clamp(2 * options.cacheBytes(), 8 * MIB, 128 * MIB))
                 // One job is set aside for memtables. Of the rest, a merge that takes hours must leave one for new
                 // files.
                 .setMaxBackgroundJobs(1 + Math.max(2, options.threads()))
