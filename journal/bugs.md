@@ -51,3 +51,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Each flush left a file of time-ordered keys that compaction hardly ever took, so a quiet node would have gathered a million small files a year. Found by listing an index of 100M events. Small flushes now write one file. `FileCountTest`
 - A node whose gRPC loops were busy accepted about five connections a second, and clients that heard nothing connected again faster than that, so many never reached the leader while the load lasted. `ExchangeTest.newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy`
 - After a start or a freeze, HTTP connections waited seconds to be accepted, because the listener shared a loop with busy connections. It has a thread of its own. `HttpAppendTest.connectionsAreAcceptedWhileAllLoopsButOneAreBusy`
+- With a long election timeout, a voter that missed a pulse while it was starting waited a twelfth of that timeout to be confirmed. Pulses now come at least every 50 ms, as they always did by default. `FailoverTest.aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer`

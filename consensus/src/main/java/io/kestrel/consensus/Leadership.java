@@ -35,6 +35,9 @@ final class Leadership {
     /** A follower this near the commits is as good as level. */
     private static final int LEVEL_ENTRIES = 16;
 
+    /** A voter that starts is confirmed only after it has answered a pulse, however patient elections are. */
+    private static final long LONGEST_PULSE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private record Heard(Echo echo, long atNanos, long entriesBehind) {}
 
     private final Context context;
@@ -77,7 +80,7 @@ final class Leadership {
     void tick() {
         long now = context.clock().nanos();
         if (now >= nextPulseNanos) {
-            nextPulseNanos = now + timeoutNanos / PULSES_PER_TIMEOUT;
+            nextPulseNanos = now + Math.min(timeoutNanos / PULSES_PER_TIMEOUT, LONGEST_PULSE_GAP_NANOS);
             pulseAll();
         }
         confirmProcesses();

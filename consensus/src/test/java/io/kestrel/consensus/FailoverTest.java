@@ -119,6 +119,23 @@ class FailoverTest {
     }
 
     @Test
+    void aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.tuning = options -> options.withElectionTimeout(NEVER);
+            TestNode leader = cluster.startAndFound().leader();
+            TestNode follower = cluster.running().stream()
+                    .filter(node -> !node.equals(leader))
+                    .findFirst()
+                    .orElseThrow();
+
+            follower.kill();
+            follower.start();
+
+            cluster.awaitAllConfirmed();
+        }
+    }
+
+    @Test
     void aLeaderThatStopsPolitelyHasASuccessorBeforeItGoes() {
         try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode leader = cluster.leader();
