@@ -7,7 +7,6 @@ import io.kestrel.log.ChainHead;
 import io.kestrel.log.DamagedLogException;
 import io.kestrel.log.DyingDiskException;
 import io.kestrel.log.Fingerprint;
-import io.kestrel.log.LogOptions;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Position;
 import io.kestrel.model.StartupException;
@@ -98,9 +97,13 @@ public final class Healing implements AutoCloseable {
         voters.follow(consensus::members);
         var chain = new ChainWatch(log, consensus, voters, incidents, remedy);
         var scrubber = new Scrubber(log, consensus, indexer, incidents);
+        var pace = new ScrubPace(
+                config.size().log().scrubbing().bytesPerSecond(),
+                () -> log.head().position(),
+                System::nanoTime);
         watchers = new Watchers(consensus, chain, scrubber);
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
-        start(new Loop("scrubber", () -> scrub(scrubber), config.onFatal()));
+        start(new Loop("scrubber", () -> scrub(scrubber, pace), config.onFatal()));
     }
 
     /** Whether this replica's chain is known to be the majority's. Until it is, the node serves nothing. */
@@ -157,7 +160,7 @@ public final class Healing implements AutoCloseable {
     private Verification verifyNow() {
         try {
             if (stopping || !(watchers instanceof Watchers started)) throw Unavailable.notReady();
-            var throttle = new Throttle(VERIFY_BYTES_PER_SECOND, () -> stopping);
+            var throttle = new Throttle(() -> VERIFY_BYTES_PER_SECOND, () -> stopping);
             List<String> found = started.scrubber().pass(throttle);
             boolean whole = mender.mendAll();
             started.chain().turn();
@@ -182,10 +185,10 @@ public final class Healing implements AutoCloseable {
         }
     }
 
-    private long scrub(Scrubber scrubber) {
-        LogOptions.Scrubbing pace = config.size().log().scrubbing();
+    private long scrub(Scrubber scrubber, ScrubPace pace) {
         try {
-            scrubber.pass(new Throttle(pace.bytesPerSecond(), () -> stopping));
+            scrubber.pass(new Throttle(pace, () -> stopping));
+            pace.onPassEnded();
         } catch (CancellationException stopped) {
             return Loop.UNTIL_SIGNALLED;
         } catch (UncheckedIOException failure) {
@@ -194,7 +197,7 @@ public final class Healing implements AutoCloseable {
                     "The scrubber cannot read or mend a file. Check this node's disk, and replace it if this goes on: "
                             + failure.getCause());
         }
-        return pace.rest().toNanos();
+        return config.size().log().scrubbing().rest().toNanos();
     }
 
     private void stopIfTheDiskHasFailed(UncheckedIOException failure) {

@@ -5,18 +5,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Paces one thread's reading, and ends it when the node stops. */
 final class Throttle implements LongConsumer {
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final long bytesPerSecond;
+    private final LongSupplier bytesPerSecond;
     private final BooleanSupplier stopping;
     private long paidUntilNanos = System.nanoTime();
     private long bytes;
 
-    Throttle(long bytesPerSecond, BooleanSupplier stopping) {
+    Throttle(LongSupplier bytesPerSecond, BooleanSupplier stopping) {
         this.bytesPerSecond = bytesPerSecond;
         this.stopping = stopping;
     }
@@ -26,7 +27,7 @@ final class Throttle implements LongConsumer {
     public void accept(long bytesRead) {
         bytes += bytesRead;
         paidUntilNanos = Math.max(paidUntilNanos, System.nanoTime())
-                + (long) (1e9 * (double) bytesRead / (double) bytesPerSecond);
+                + (long) (1e9 * (double) bytesRead / (double) bytesPerSecond.getAsLong());
         while (!stopping.getAsBoolean()) {
             long ahead = paidUntilNanos - System.nanoTime();
             if (ahead < SHORTEST_NAP_NANOS) return;
