@@ -52,3 +52,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A node whose gRPC loops were busy accepted about five connections a second, and clients that heard nothing connected again faster than that, so many never reached the leader while the load lasted. `ExchangeTest.newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy`
 - After a start or a freeze, HTTP connections waited seconds to be accepted, because the listener shared a loop with busy connections. It has a thread of its own. `HttpAppendTest.connectionsAreAcceptedWhileAllLoopsButOneAreBusy`
 - With a long election timeout, a voter that missed a pulse while it was starting waited a twelfth of that timeout to be confirmed. Pulses now come at least every 50 ms, as they always did by default. `FailoverTest.aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer`
+- One flipped bit in the kind of a record in RocksDB's manifest made it loop for ever while opening, so the node never became ready, and a restart did not help. No bad record reaches RocksDB now, unless it is blank and in the last page. Seed 352814435. `ManifestTest`

@@ -46,6 +46,9 @@ final class Database implements IndexStore {
     }
 
     private RocksDB connect() {
+        if (Files.exists(folder.resolve("CURRENT")) && !Manifest.canBeOpened(folder))
+            throw remember(
+                    new DamagedIndexException("the manifest of the index in " + folder + " is missing or damaged"));
         try {
             try {
                 return RocksDB.open(settings.database, folder.toString());

@@ -23,8 +23,7 @@ final class IndexFolder {
             if (!Files.exists(folder.resolve("CURRENT")) && holdsTables(folder)) {
                 throw new DamagedIndexException("the index in " + folder + " has lost its CURRENT file");
             }
-            if (Files.exists(folder.resolve("CURRENT")) && !Manifest.canBeOpened(folder))
-                throw new DamagedIndexException("the manifest of the index in " + folder + " is missing or damaged");
+
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

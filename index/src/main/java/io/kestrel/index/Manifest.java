@@ -20,6 +20,10 @@ final class Manifest {
     private static final int PAGE_BYTES = 32 << 10;
     private static final int HEADER_BYTES = 7;
     private static final int NONE = -1;
+
+    /** A record is whole, or the first, a middle or the last piece of one. */
+    private static final int LAST_KIND = 4;
+
     private static final int CHECKSUM_OFFSET = 0xA282EAD8;
 
     private Manifest() {}
@@ -32,12 +36,21 @@ final class Manifest {
      * RocksDB takes zeros where a record should begin for padding, and reads on from the next page. It would open without
      * the files listed in between, and write a sound manifest that leaves them out. In the last page, where a power loss
      * tears it, that only takes the index back in time.
+     *
+     * <p>No other bad record may reach RocksDB: some kinds make it loop for ever.
      */
     static boolean canBeOpened(Path folder) {
         return passes(folder, file -> {
             int bad = firstBadRecord(file);
-            return bad == NONE || bad / PAGE_BYTES == (file.length - 1) / PAGE_BYTES;
+            return bad == NONE || (bad / PAGE_BYTES == (file.length - 1) / PAGE_BYTES && isBlank(file, bad));
         });
+    }
+
+    private static boolean isBlank(byte[] file, int at) {
+        for (int i = at; i < Math.min(file.length, at + HEADER_BYTES); i++) {
+            if (file[i] != 0) return false;
+        }
+        return true;
     }
 
     private static boolean passes(Path folder, Predicate<byte[]> check) {
@@ -58,6 +71,8 @@ final class Manifest {
         int at = 0;
         while (at + HEADER_BYTES <= file.length) {
             int end = at + HEADER_BYTES + Short.toUnsignedInt(fields.getShort(at + 4));
+            int kind = file[at + HEADER_BYTES - 1];
+            if (kind < 1 || kind > LAST_KIND) return at;
             // The last record may be on its way to the file just now.
             if (end > file.length) break;
             var checksum = new CRC32C();
