@@ -9,6 +9,7 @@ purpose, so a slow append proves nothing. And whatever one client does when it i
 | What becomes of a stuck attempt? | It stays out, another joins it, and the first final answer counts. | If it were withdrawn, a read or an upload slower than our patience could never finish. |
 | How often to resend? | One call each 10 ms, and two more for each success. | With a backoff for each call, the load still grows with the backlog, which gains 120,000 calls a second. |
 | When to reconnect? | After 50 to 750 ms, on a new connection. | gRPC's usual backoff starts at a second. The transport never resends either, since only we know whether an append may have arrived. |
+| Which node reads? | A follower, at random. If only one is left of two or more, a third of the clients that choose go to the leader. | With all on that follower, it would have twice its share, and more to do than the leader. |
 | Timers | One 10 ms tick for each event loop. Patience is counted in ticks. | A timer for each request is 180,000 a second. By the clock, a pause of our own would look like silence from every node. |
 | Refused or Unknown? | A call is handed to its stream only when that can take it. It is Refused only if every attempt so handed over was. | With gRPC's own buffering, a refused connection would be Unknown. |
 

@@ -62,7 +62,11 @@ repair continues from an unproven entry, it follows the peer's entries from ther
 
 A scan checks CRCs, SHA-256 and the chain at about 1 GB/s from the page cache (134 ms a segment; rough). It is held to
 16 MiB/s, which covers 9 TB in six days. Each pass starts at a random segment, so no state is needed for a node that restarts
-more often than that. It reads through the page cache: a page that is cached is checked there, not on the disk.
+more often than that. It reads past the page cache where the file system allows that, so it checks the disk itself.
+
+A rush writes several times faster than that, so two minutes at the peak leave more than two minutes of unread log behind. A higher
+fixed pace would cost buyers. Instead it goes eight times as fast for two passes after a start or a rush, and only while fewer than 2,000
+events arrive a second (`ScrubPace`). These figures were reasoned, not raced against others.
 
 ## Unreadable sectors
 
