@@ -59,7 +59,7 @@ We had tried napping before and thrown it away, because it saves no processor ti
 | The index is flushed on one thread | Each spike of the tail fell on a flush, when three nodes each started four threads | |
 | Batches every 2 ms under load; a follower asks the leader for its head at most every 2 ms | Replication woke its threads 20,000 times a second | About half a core a node |
 | The read pool's lock is spun for, and its threads wake each other | At 220,000 purchases a second the p99 was 2.8 s, with no thread busy: event loops slept on that lock | p99 10 to 37 ms |
-| Uncommon traps again, three compiler threads, and a small hot show in the warm-up | Without traps the same code ran at half the speed in a hot loop. With them, the crowd set six cores compiling at once | No clear difference end to end |
+| Uncommon traps again, three compiler threads, and a small hot show in the warm-up | Without traps the same code ran at half the speed in a hot loop. With them, the crowd set six cores compiling at once | No clear difference in calm seconds. With no small hot show first, the crowd's p99 is 220 to 470 ms and not 40 to 90. |
 | [The client's own transport](client-cost.md), and [paced crowds](hot-show.md) | | |
 
 No gain: ZGC (the same), G1 and the parallel collector (pauses of 5 to 10 ms), io_uring in the client.
@@ -80,6 +80,6 @@ system call on a socket whose state is in another core's cache. On the leader th
 gRPC and Netty 30%, and everything of ours the rest. In the clients the kernel alone takes 21 µs an append. With 32 clients the same
 machine commits more than twice as much (`spread`).
 
-So the machine is two thirds full before the crowd comes, and the crowd's second sets the p99 of the whole minute. What is left
+So the machine is two thirds full before the crowd comes, and the tail follows how full it is. What is left
 to try: letting a client's calls wait a millisecond for company, a leaner HTTP/2 server (at most 2 µs a message), and
 `latest` answered with the event's type alone, which would spare two reads of the log for most seats.
