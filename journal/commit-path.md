@@ -53,5 +53,4 @@ hashes into chains, and probes them for the hashes that the condition watches. U
 condition holds. Only a hit makes it compare strings, so no hash is trusted; the simulation runs every seed again with most
 hashes colliding. The step went from 5 to 2.9 µs an append in the on-sale, and is 1.5 in `spread`.
 
-We also thought of letting the window alone check any clause whose `after` it reaches, and sparing the index. It would save a
-seventh of a core, and move the crowd's doomed appends from the event loops to the one serial thread, so we did not.
+We also thought of letting the window alone check any clause whose `after` it reaches, and sparing the index. By our estimate it would save a seventh of a core, and move the crowd's doomed appends from the event loops to the one serial thread, so we did not.

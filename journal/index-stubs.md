@@ -4,8 +4,7 @@
 
 A purchase asks about all of history: how many tickets has this fan taken and given back, and what last happened to this seat?
 Once a tag's events have left the index's memory, each question is a look-up in RocksDB, which asks a filter in every run. So
-the on-sale got dearer with each flush. At 100,000 appends a second, a follower's reads took 0.7 cores at first and 1.9 after two
-minutes, 55% of it in RocksDB and most of that in the filters of 13 runs. The p99 then jumped from 50 to 610 ms.
+the on-sale got dearer with each flush. At 100,000 appends a second, a follower's reads took 1.9 cores after two minutes (0.7 early in a run at 90,000), 55% of it in RocksDB and most of that in the filters of 13 runs. The p99 then jumped from 50 to 610 ms.
 
 ## Options
 
@@ -22,7 +21,7 @@ Only the last was built.
 
 A stub is an ordinary posting block: the counts by type, then the last two postings. So the code that reads tails reads stubs
 too, and goes to the files only for a position that lies before them. Stubs live in `Buckets`, a byte array with no objects for the
-collector to visit. A third of the index's memory, 400 MiB on a large node, holds about ten million.
+collector to visit. A third of the index's memory, 400 MiB on a large node, holds about ten million, by arithmetic.
 
 Three rules keep them true.
 

@@ -28,7 +28,7 @@ That build carried 120,000 a second with a p99 of 0.3 to 1.8 s, which rose as th
 
 ## Then, the tail
 
-Two measurements explained more than any profile had.
+The runs of this section were stopped before their audit. Two measurements explained more than any profile had.
 
 **A cache miss costs 150 to 270 ns here,** and a cache line takes 70 to 260 ns from one core to another. So code costs what
 it touches. A string's length was among the serial step's dearest calls, and building one read took 0.5 µs in a hot loop and 1.3 µs
@@ -52,17 +52,17 @@ We had tried napping before and thrown it away, because it saves no processor ti
 
 | Step | How we knew | Result (5 ms samples in 10 s) |
 |---|---|---|
-| Events go from the log's bytes to the wire undecoded (`EventPack`), and small deliveries leave from the hub's thread | Decoding, measuring and encoding again were half of a subscription's cost | A follower's subscriptions: 1,750 to about 500 |
+| Events go from the log's bytes to the wire undecoded (`EventPack`), and small deliveries leave from the hub's thread | Decoding, measuring and encoding again were half of a subscription's cost | A follower's subscriptions: 1,750 at 120,000 a second, to about 500 at 100,000 |
 | Ordinary requests are read straight into the model (`PlainRequest`); anything odd is left to the generated parser | | The leader's decoding: 730 to 385 |
 | [Names are hashed before the serial step](commit-path.md#the-window-looks-at-no-string) | | The commit thread: 1,235 to 700 |
 | [Stubs](index-stubs.md): each active tag's counts stay in memory | The drift. After two minutes 55% of a read was in RocksDB, and rising | A follower's reads: 3,800 and rising, to 1,850 and level |
 | The index is flushed on one thread | Each spike of the tail fell on a flush, when three nodes each started four threads | |
-| Batches every 2 ms under load; a follower asks the leader for its head at most every 2 ms | Replication woke its threads 20,000 times a second | About half a core a node |
+| Batches every 2 ms under load; a follower asks the leader for its head at most every 2 ms | Replication woke its threads 20,000 times a second | Roughly a third of a core a follower; not measured alone |
 | The read pool's lock is spun for, and its threads wake each other | At 220,000 purchases a second the p99 was 2.8 s, with no thread busy: event loops slept on that lock | p99 10 to 37 ms |
 | Uncommon traps again, three compiler threads, and a small hot show in the warm-up | Without traps the same code ran at half the speed in a hot loop. With them, the crowd set six cores compiling at once | No clear difference in calm seconds. With no small hot show first, the crowd's p99 is 220 to 470 ms and not 40 to 90. |
 | [The client's own transport](client-cost.md), and [paced crowds](hot-show.md) | | |
 
-No gain: ZGC (the same), G1 and the parallel collector (pauses of 5 to 10 ms), io_uring in the client.
+No gain: ZGC (the same), G1 and the parallel collector (a somewhat shorter tail, but the driver ran 5 to 10 ms late; one run each), io_uring in the client.
 
 ## Wrong guesses
 
@@ -70,7 +70,7 @@ No gain: ZGC (the same), G1 and the parallel collector (pauses of 5 to 10 ms), i
 - **A lagging index.** The collapse looked like one. Status showed the index within 60 ms of the log while the queues grew.
 - **More threads.** With 16 readers and 8 event loops a node, threads waited for a core twice as long as they ran.
 - **That less work means less processor time.** Whatever we saved, the threads spent on waking more often for smaller batches. The
-  same build used 19 cores at 80,000 a second and 20 at 120,000. Savings showed as room for the crowd, not as idle cores.
+  same build used 19 cores at 80,000 a second and 21 at 120,000. Savings showed as room for the crowd, not as idle cores.
 - **That a client should shed its excess early.** At the edge of capacity it refused 650,000 buyers who had 29 s left. See [overload](overload.md).
 
 ## Where the bottleneck is
