@@ -41,6 +41,12 @@ The price is that every build is a full one, 10 to 15 s, and 112 MB.
 The guess was that the ahead-of-time cache would win clearly. It did not. An archive for the nodes of tests cut the processor
 time of a start from 2.1 s to 1.5 s, but needs a training run and a class path with its jars first, and was left out.
 
+## The nodes' size
+
+`up` first gave its nodes the benchmarks' flags, so that a first try took 16 GiB, and 14 to 26 s on two cores. A small fixed heap
+would have been as modest, but a node sizes its limits by its heap, so it would behave unlike a real one. Now the most is the
+same, and G1 grows towards it: 1 GiB in all, and 7 to 9 s. `--full-speed` gives the old flags.
+
 ## The demo's size
 
 The first version offered 600 appends a second for each core. On a machine whose cores were all taken by other work, waits

@@ -41,8 +41,6 @@ import picocli.CommandLine.Parameters;
               on every voter; then start them all, and run 'kestrel init' once""")
 @SuppressWarnings("NullAway.Init")
 public final class RestoreCommand implements Runnable {
-    private static final int MOST_NODES = 9;
-
     @Parameters(paramLabel = "FOLDER", description = "The backup.")
     Path backup;
 
@@ -110,15 +108,12 @@ public final class RestoreCommand implements Runnable {
     }
 
     private LocalCluster newCluster(Path in) {
-        if (nodes < 1 || nodes > MOST_NODES)
-            throw CommandFailure.invalid("--nodes must be from 1 to " + MOST_NODES + ". Use 1, 3 or 5.");
-        if (basePort < 0 || basePort > 65_536 - 3 * nodes)
-            throw CommandFailure.invalid("--base-port leaves no room for three ports a node.");
+        ClusterOptions options = UpCommand.shape(in, nodes, 0, basePort);
         if (Files.exists(in.resolve(ClusterFile.NAME))) {
             throw new CommandFailure(
                     ExitCode.FAILED, in + " holds a cluster, and a restore overwrites nothing. Choose another folder.");
         }
-        return LocalCluster.prepare(ClusterOptions.in(in).nodes(nodes).basePort(basePort));
+        return LocalCluster.prepare(options);
     }
 
     private ChainHead fill(Path folder, Consumer<Consumer<Batch>> batches) throws IOException {

@@ -11,6 +11,7 @@ import io.kestrel.cli.Progress;
 import io.kestrel.cli.Table;
 import io.kestrel.lab.cluster.ClusterFile;
 import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.LocalCluster;
 import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.lab.cluster.NodeSpec;
@@ -83,6 +84,11 @@ public final class UpCommand implements Callable<Integer> {
             description = "Use TLS and tokens, made in DIR/secrets. Commands on this machine find them by themselves.")
     boolean secure;
 
+    @Option(
+            names = "--full-speed",
+            description = "Run the voters as benchmarks do. They take up to 5 GiB each as they start, and pause less.")
+    boolean fullSpeed;
+
     @Mixin
     Output output = new Output();
 
@@ -103,22 +109,30 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private ClusterOptions options() {
-        int count = Objects.requireNonNullElse(nodes, DEFAULT_NODES);
-        int port = Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT);
-        if (count < 1 || count > MOST_NODES)
-            throw CommandFailure.invalid("--nodes must be from 1 to " + MOST_NODES + ". Use 1, 3 or 5.");
-        int readers = Objects.requireNonNullElse(replicas, 0);
-        if (readers < 0 || readers > MOST_REPLICAS)
-            throw CommandFailure.invalid("--replicas must be from 0 to " + MOST_REPLICAS + ".");
-        int highestBase = 65_536 - 3 * (count + readers);
-        if (port < 0 || port > highestBase)
-            throw CommandFailure.invalid("--base-port must be from 0 to " + highestBase + ".");
-        return ClusterOptions.in(dir)
-                .nodes(count)
-                .replicas(readers)
-                .basePort(port)
+        ClusterOptions options = shape(
+                        dir,
+                        Objects.requireNonNullElse(nodes, DEFAULT_NODES),
+                        Objects.requireNonNullElse(replicas, 0),
+                        Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT))
                 .detached(detach)
                 .secure(secure);
+        return fullSpeed ? options.jvmFlags(JvmFlags::forSpeed) : options;
+    }
+
+    /** A cluster for this command to start, once the numbers that an operator gave have been checked. */
+    public static ClusterOptions shape(Path dir, int nodes, int replicas, int basePort) {
+        if (nodes < 1 || nodes > MOST_NODES)
+            throw CommandFailure.invalid("--nodes must be from 1 to " + MOST_NODES + ". Use 1, 3 or 5.");
+        if (replicas < 0 || replicas > MOST_REPLICAS)
+            throw CommandFailure.invalid("--replicas must be from 0 to " + MOST_REPLICAS + ".");
+        int highestBase = 65_536 - 3 * (nodes + replicas);
+        if (basePort < 0 || basePort > highestBase)
+            throw CommandFailure.invalid("--base-port must be from 0 to " + highestBase + ".");
+        return ClusterOptions.in(dir)
+                .nodes(nodes)
+                .replicas(replicas)
+                .basePort(basePort)
+                .jvmFlags(JvmFlags::forTrying);
     }
 
     private void requireEmpty() {

@@ -11,6 +11,7 @@ import io.kestrel.cli.Output;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.cluster.ClusterOptions;
 import io.kestrel.lab.cluster.Folders;
+import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -69,7 +70,8 @@ public final class DemoCommand implements Callable<Integer> {
                     "The demo needs a --rate above 0, and " + LEAST_SECONDS + " --seconds or more.");
         ClusterOptions options = ClusterOptions.in(Files.createTempDirectory("kestrel-demo-"));
         // On few cores, four optimising compilers would take longer than the sale.
-        LocalCluster cluster = LocalCluster.prepare(cores <= FEW_CORES ? options.light() : options);
+        LocalCluster cluster =
+                LocalCluster.prepare(cores <= FEW_CORES ? options.light() : options.jvmFlags(JvmFlags::forTrying));
         var keepEvidence = new AtomicBoolean();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             cluster.close();

@@ -38,8 +38,8 @@ import picocli.CommandLine.Mixin;
             --tls /etc/kestrel/n1 --tokens /etc/kestrel/tokens
 
         Exit codes:
-          0 stopped politely, 1 could not start, 2 invalid options, 70 disk failure
-          or broken invariant""")
+          0 stopped politely, 1 could not start, 2 invalid options, 3 out of memory,
+          70 disk failure or broken invariant""")
 public final class NodeCommand implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);

@@ -43,10 +43,13 @@ public record ClusterOptions(
         return new ClusterOptions(dir, nodes, replicas, port, jvmFlags, detached, secure, customiser);
     }
 
+    public ClusterOptions jvmFlags(IntFunction<List<String>> flags) {
+        return new ClusterOptions(dir, nodes, replicas, basePort, flags, detached, secure, customiser);
+    }
+
     /** See {@link JvmFlags#light}. */
     public ClusterOptions light() {
-        return new ClusterOptions(
-                dir, nodes, replicas, basePort, count -> JvmFlags.light(), detached, secure, customiser);
+        return jvmFlags(_ -> JvmFlags.light());
     }
 
     public ClusterOptions detached(boolean outliveThisProcess) {

@@ -31,8 +31,7 @@ public final class JvmFlags {
     /** For a node that must be fast, and shares this machine with {@code nodes - 1} others and their clients. */
     public static List<String> forSpeed(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
-        // Half of the memory is left to the page cache and the index, and clients count as one more node.
-        long heapMib = Math.clamp(memoryMib() / 2 / (nodes + 1), 256, 5120);
+        long heapMib = heapMibAmong(nodes);
         int collectorThreads = Math.clamp(cores / nodes, 1, 8);
         List<String> flags = new ArrayList<>(required());
         flags.add("-Xms" + heapMib + "m");
@@ -40,6 +39,23 @@ public final class JvmFlags {
         flags.add("-XX:ParallelGCThreads=" + collectorThreads);
         flags.add("-XX:ConcGCThreads=" + Math.max(1, collectorThreads / 2));
         flags.addAll(withoutPauses());
+        return List.copyOf(flags);
+    }
+
+    /**
+     * For a node on somebody's own machine. It has the limits of {@link #forSpeed}, but takes memory only as the load
+     * needs it, and pays for that with pauses.
+     */
+    public static List<String> forTrying(int nodes) {
+        List<String> flags = new ArrayList<>(required());
+        flags.addAll(List.of(
+                "-Xms64m",
+                "-Xmx" + heapMibAmong(nodes) + "m",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=20",
+                "-XX:ParallelGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, 8),
+                "-XX:+UseCompactObjectHeaders",
+                "-Dio.netty.leakDetection.level=disabled"));
         return List.copyOf(flags);
     }
 
@@ -115,6 +131,11 @@ public final class JvmFlags {
         } catch (IllegalArgumentException unknownOption) {
             return false;
         }
+    }
+
+    /** Half of the memory is left to the page cache and the index, and clients count as one more node. */
+    private static long heapMibAmong(int nodes) {
+        return Math.clamp(memoryMib() / 2 / (nodes + 1), 256, 5120);
     }
 
     private static long memoryMib() {
