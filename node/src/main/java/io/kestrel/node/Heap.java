@@ -19,9 +19,12 @@ public final class Heap {
     /** The leader of five holds an append about a dozen times: decoded, encoded, sealed, and twice for each follower. */
     private static final long LARGEST_REQUEST_BYTES = BYTES < 400 << 20 ? BYTES / 40 : Long.MAX_VALUE;
 
+    /** gRPC holds a message whole, and more than once, before we see any of it. The least leaves room for the largest append. */
+    public static final int LARGEST_MESSAGE_BYTES = Math.clamp(BYTES / 6, 10 << 20, Integer.MAX_VALUE);
+
     private Heap() {}
 
-    public static boolean hasRoomFor(int requestBytes) {
+    public static boolean hasRoomFor(long requestBytes) {
         return requestBytes <= LARGEST_REQUEST_BYTES;
     }
 

@@ -5,17 +5,21 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Shares a bounded resource between connections. One may never hold more than it leaves free, so a single greedy
  * client gets half, n of them get 1/(n+1) each, and there is always room left for a modest one.
+ *
+ * <p>On a small node one legal request or answer can be more than that. One such at a time is let through as an
+ * overdraft, which is not taken from what the others share.
  */
 public final class Budget {
     private final long total;
-    private final AtomicLong used = new AtomicLong();
+    private final AtomicLong shared = new AtomicLong();
+    private final AtomicLong overdraft = new AtomicLong();
 
     public Budget(long total) {
         this.total = total;
     }
 
     public long used() {
-        return used.get();
+        return shared.get() + overdraft.get();
     }
 
     public Share newShare() {
@@ -25,27 +29,29 @@ public final class Budget {
     /** One connection's part. Threads that race can each overshoot by one request, which the free part absorbs. */
     public final class Share {
         private final AtomicLong held = new AtomicLong();
+        private final AtomicLong overdrawn = new AtomicLong();
 
         public boolean tryHold(long amount) {
-            if (!hasRoomFor(amount)) return false;
-            hold(amount);
+            long free = total - shared.get();
+            long mine = held.get();
+            if (mine + amount <= free - amount) {
+                held.addAndGet(amount);
+                shared.addAndGet(amount);
+                return true;
+            }
+            if (mine > 0 || free < total / 2 || !overdraft.compareAndSet(0, amount)) return false;
+            overdrawn.set(amount);
             return true;
         }
 
-        private boolean hasRoomFor(long amount) {
-            long free = total - used.get();
-            long mine = held.get();
-            // The second case lets the largest legal request through a small node, one at a time.
-            return mine + amount <= free - amount || (mine == 0 && free >= total / 2);
-        }
-
-        private void hold(long amount) {
-            held.addAndGet(amount);
-            used.addAndGet(amount);
-        }
-
+        /** Gives back what one or more calls of {@link #tryHold} took. */
         public void release(long amount) {
-            hold(-amount);
+            long owed = overdrawn.get();
+            boolean repays = owed > 0 && amount >= owed && overdrawn.compareAndSet(owed, 0);
+            if (repays) overdraft.set(0);
+            long rest = repays ? amount - owed : amount;
+            held.addAndGet(-rest);
+            shared.addAndGet(-rest);
         }
     }
 }

@@ -6,7 +6,6 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Caller;
 import io.kestrel.node.EventStore;
-import io.kestrel.node.Heap;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -91,7 +90,7 @@ public final class Desk {
     /** Returns what the request was charged, to be given to {@link #dismiss} once it is answered. */
     public long admit(Client client, int requestBytes) {
         if (closing) throw new UnavailableException("this node is shutting down; try another", Duration.ZERO);
-        if (!Heap.hasRoomFor(requestBytes)) throw Heap.tooSmall();
+
         long charge = (long) requestBytes + REQUEST_OVERHEAD_BYTES;
         if (!client.bytes().tryHold(charge)) {
             shed.increment();

@@ -2,6 +2,7 @@ package io.kestrel.gateway.grpc;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.kestrel.node.Heap;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
 
@@ -67,6 +68,7 @@ final class Envelope {
     }
 
     Request request() {
+        if (!Heap.hasRoomFor(length)) throw WireScale.verdict(Wire.Request.getDefaultInstance(), bytes, offset, length);
         return PlainRequest.tryRead(bytes, offset, length) instanceof Request plain ? plain : Request.of(parse());
     }
 

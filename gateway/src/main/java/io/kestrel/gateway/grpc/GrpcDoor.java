@@ -87,7 +87,7 @@ public final class GrpcDoor implements AutoCloseable {
                         .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, readBuffers())
                         .directExecutor()
                         .flowControlWindow(WINDOW_BYTES)
-                        .maxInboundMessageSize(CallErrors.MAX_MESSAGE_BYTES)
+                        .maxInboundMessageSize(Math.min(CallErrors.MAX_MESSAGE_BYTES, Heap.LARGEST_MESSAGE_BYTES))
                         .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
                         .maxConnectionIdle(5, TimeUnit.MINUTES)
                         .keepAliveTime(30, TimeUnit.SECONDS)

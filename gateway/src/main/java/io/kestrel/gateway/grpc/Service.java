@@ -16,6 +16,7 @@ import io.kestrel.gateway.door.Call;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.Heap;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.direct.Encoded;
 import java.io.ByteArrayInputStream;
@@ -184,6 +185,7 @@ public final class Service {
         private void serve(byte[] bytes) {
             try {
                 call.requireHistory(GrpcDoor.pinnedBy(headers));
+                if (!Heap.hasRoomFor(bytes.length)) throw WireScale.verdict(prototype, bytes, 0, bytes.length);
                 body.answer(Decoder.parse(prototype, bytes, 0, bytes.length), call, this);
             } catch (RuntimeException e) {
                 fail(e);

@@ -5,7 +5,9 @@ import io.kestrel.gateway.door.Budget;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.node.Heap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
@@ -27,11 +29,15 @@ final class Upload {
     private long heldBytes;
     private @Nullable RuntimeException rejection;
     private @Nullable Pass pass;
+    /** Set once the body is known to be more than this node can hold. */
+    private @Nullable JsonScale scale;
 
     Upload(HttpRequest head, Budget.Share share) {
         this.head = head;
         this.share = share;
-        if (HttpUtil.getContentLength(head, 0L) > LARGEST_BODY_BYTES) rejection = tooLarge();
+        long declaredBytes = HttpUtil.getContentLength(head, 0L);
+        if (declaredBytes > LARGEST_BODY_BYTES) rejection = tooLarge();
+        else if (!Heap.hasRoomFor(declaredBytes)) scale = new JsonScale();
     }
 
     HttpRequest head() {
@@ -62,12 +68,23 @@ final class Upload {
         release();
         if (receivedBytes > LARGEST_BODY_BYTES) {
             reject(tooLarge());
+        } else if (scale != null || !Heap.hasRoomFor(receivedBytes)) {
+            weigh(content);
         } else if (share.tryHold(receivedBytes)) {
             heldBytes = receivedBytes;
             content.readBytes(body, content.readableBytes());
         } else {
             reject(Desk.overloaded());
         }
+    }
+
+    private void weigh(ByteBuf content) {
+        if (scale == null) {
+            scale = new JsonScale();
+            scale.add(Unpooled.wrappedBuffer(body.toByteArray()));
+            body = new ByteArrayOutputStream(0);
+        }
+        scale.add(content);
     }
 
     void reject(RuntimeException reason) {
@@ -80,6 +97,7 @@ final class Upload {
     Request finish() {
         release();
         if (rejection != null) throw rejection;
+        if (scale != null) throw scale.verdict();
         return new Request(head, body.toByteArray());
     }
 

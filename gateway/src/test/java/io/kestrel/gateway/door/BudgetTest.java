@@ -27,4 +27,18 @@ class BudgetTest {
         first.release(2_000_000);
         assertThat(second.tryHold(2_000_000)).isTrue();
     }
+
+    @Test
+    void aRequestLargerThanTheBudgetLeavesRoomForModestOnes() {
+        Budget.Share greedy = budget.newShare();
+        Budget.Share modest = budget.newShare();
+        assertThat(greedy.tryHold(2_000_000)).isTrue();
+
+        assertThat(modest.tryHold(1000)).isTrue();
+        assertThat(modest.tryHold(1000)).isTrue();
+
+        greedy.release(2_000_000);
+        modest.release(2000);
+        assertThat(budget.used()).isZero();
+    }
 }

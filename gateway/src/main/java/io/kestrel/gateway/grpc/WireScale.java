@@ -1,0 +1,98 @@
+package io.kestrel.gateway.grpc;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
+import io.kestrel.gateway.door.Scale;
+import io.kestrel.gateway.door.Scale.Part;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Puts the events of a request on a {@link Scale} without building any of them. UmaDB's have the same shape as ours. */
+final class WireScale {
+    private final byte[] bytes;
+    private final int offset;
+    private final CodedInputStream in;
+    private Scale scale = new Scale();
+
+    private WireScale(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.offset = offset;
+        this.in = CodedInputStream.newInstance(bytes, offset, length);
+    }
+
+    static RuntimeException verdict(Message prototype, byte[] bytes, int offset, int length) {
+        var weighing = new WireScale(bytes, offset, length);
+        try {
+            weighing.walk(prototype.getDescriptorForType());
+            return weighing.scale.verdict();
+        } catch (IOException e) {
+            return Decoder.malformed(prototype, e);
+        }
+    }
+
+    private void walk(Descriptor type) throws IOException {
+        boolean isEvent = type.getName().equals("Event");
+        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+            if (field == null || !hasLength(tag)) {
+                in.skipField(tag);
+                continue;
+            }
+            // A later call in the same request replaces the earlier one.
+            if (field.getRealContainingOneof() != null && type.getName().equals("Request")) scale = new Scale();
+            int outer = in.pushLimit(in.readRawVarint32());
+            if (isEvent) weigh(field.getName());
+            else if (field.getType() == FieldDescriptor.Type.MESSAGE) walk(field.getMessageType());
+            in.skipRawBytes(in.getBytesUntilLimit());
+            in.popLimit(outer);
+        }
+        if (isEvent) scale.endEvent();
+    }
+
+    private void weigh(String field) throws IOException {
+        int length = in.getBytesUntilLimit();
+        switch (field) {
+            case "type", "event_type" -> scale.add(Part.TYPE, 0, length);
+            case "data" -> scale.add(Part.DATA, 0, length);
+            case "tags" -> scale.add(Part.TAG, hashOfNext(length), length);
+            case "metadata" -> weighEntry();
+            default -> {}
+        }
+    }
+
+    private void weighEntry() throws IOException {
+        int nameHash = hashOfNext(0);
+        int nameBytes = 0;
+        int valueBytes = 0;
+        for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            if (!hasLength(tag)) {
+                in.skipField(tag);
+                continue;
+            }
+            int length = in.readRawVarint32();
+            in.skipRawBytes(length);
+            if (WireFormat.getTagFieldNumber(tag) == 1) {
+                nameHash = hash(in.getTotalBytesRead() - length, length);
+                nameBytes = length;
+            } else if (WireFormat.getTagFieldNumber(tag) == 2) {
+                valueBytes = length;
+            }
+        }
+        scale.add(Part.METADATA, nameHash, (long) nameBytes + valueBytes);
+    }
+
+    private int hashOfNext(int length) {
+        return hash(in.getTotalBytesRead(), length);
+    }
+
+    private int hash(int from, int length) {
+        return ByteBuffer.wrap(bytes, offset + from, length).hashCode();
+    }
+
+    private static boolean hasLength(int tag) {
+        return WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    }
+}
