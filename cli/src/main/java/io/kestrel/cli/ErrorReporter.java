@@ -1,11 +1,11 @@
 package io.kestrel.cli;
 
 import io.kestrel.lab.cluster.ClusterException;
+import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.StartupException;
 import io.kestrel.model.UnavailableException;
 import java.io.PrintWriter;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -24,8 +24,7 @@ final class ErrorReporter implements CommandLine.IParameterExceptionHandler, Com
 
     @Override
     public int handleExecutionException(Exception thrown, CommandLine command, CommandLine.ParseResult parsed) {
-        Throwable failure =
-                thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        Throwable failure = Causes.unwrap(thrown);
         PrintWriter err = command.getErr();
         err.println("kestrel: " + String.valueOf(failure.getMessage()).strip());
         return switch (failure) {

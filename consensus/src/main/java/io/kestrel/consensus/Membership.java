@@ -10,6 +10,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds and removes voters and moves leadership, one change at a time. Any voter takes a request; the leader does the work. */
 final class Membership {
-    static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
     /** Catching up takes as long as the log is long. A leader that dies is noticed by its connection. */
     private static final Duration FORWARD_LIMIT = Duration.ofDays(7);
@@ -93,8 +92,7 @@ final class Membership {
     }
 
     private void add(Leadership leader, String id, String address) {
-        if (!NODE_ID.matcher(id).matches())
-            throw invalid("\"" + id + "\" is not a node id: use letters, digits, dots and dashes");
+        if (!Member.isName(id)) throw invalid("\"" + id + "\" is not a node id: use letters, digits, dots and dashes");
         List<String> voters = raft.voters().current();
         if (voters.contains(id)) {
             if (!address.equals(context.addresses().of(id)))

@@ -27,7 +27,6 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +41,7 @@ final class Voter implements Consensus {
     private final DataFolder folder;
     private final SegmentLog log;
     private final Supervisor supervisor;
+    private final Hindrance hindrance;
     private final AtomicBoolean retired = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -67,6 +67,7 @@ final class Voter implements Consensus {
                 new LeaderWatch(options.electionTimeout(), clock::nanos),
                 newPool(id));
         supervisor = new Supervisor(context, folder, log, onFatal);
+        hindrance = new Hindrance(this, context, supervisor);
         this.log = log;
         log.witnessEveryWriteWhile(supervisor::toleratesNoRollback);
     }
@@ -78,9 +79,8 @@ final class Voter implements Consensus {
     }
 
     private static void requireNodeId(String id) {
-        if (Membership.NODE_ID.matcher(id).matches()) return;
-        throw new StartupException(
-                "\"" + id + "\" is not a node id. Use up to 63 letters, digits, dots, dashes and underscores.");
+        if (Member.isName(id)) return;
+        throw new StartupException("\"" + id + "\" is not a node id. Use " + Member.NAME_RULE + ".");
     }
 
     @Override
@@ -91,7 +91,7 @@ final class Voter implements Consensus {
     @Override
     public void start(Listener listener) {
         supervisor.start(listener);
-        Thread.ofVirtual().name(context.id() + "-waiting").start(this::logLongWaits);
+        Thread.ofVirtual().name(context.id() + "-waiting").start(hindrance::logThoseThatLast);
     }
 
     @Override
@@ -120,7 +120,7 @@ final class Voter implements Consensus {
                 && !context.self().isStopped();
     }
 
-    private boolean isVoter() {
+    boolean isVoter() {
         Raft raft = supervisor.raft();
         return raft != null && !supervisor.isRemoved() && raft.recentVoters().contains(context.id());
     }
@@ -177,7 +177,7 @@ final class Voter implements Consensus {
     }
 
     /** Until the log says who votes, the command line does. */
-    private Voters voters() {
+    Voters voters() {
         Raft raft = supervisor.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
@@ -201,37 +201,7 @@ final class Voter implements Consensus {
 
     @Override
     public @Nullable String waitingFor() {
-        if (history() == null && supervisor.founding().isRestored())
-            return Diagnosis.restored(voters().all(), context.id(), supervisor.peers());
-        if (history() == null) return Diagnosis.unfounded(voters().all(), context.id(), supervisor.peers());
-        if (supervisor.raft() == null)
-            return Objects.requireNonNullElse(supervisor.trouble(), "the end of the log to be read.");
-        String diskTrouble = context.self().diskTrouble();
-        if (diskTrouble != null) return diskTrouble;
-        boolean caughtUp = context.self().standing() == Standing.CONFIRMED;
-        if (supervisor.isRemoved() || (caughtUp && !isVoter()))
-            return Diagnosis.notAVoter(context.network().self());
-        Member leader = leader();
-        if (leader == null)
-            return Diagnosis.leaderless(supervisor.report(), supervisor.peers(), voters(), context.quorum());
-        if (caughtUp) return null;
-        if (leader.id().equals(context.id())) return "this node to apply its own log. It does so by itself.";
-        return "this node to catch up with " + leader.id() + ". It does so by itself.";
-    }
-
-    private void logLongWaits() {
-        String before = null;
-        String logged = null;
-        while (!context.self().isStopped()) {
-            String now = waitingFor();
-            if (now != null && now.equals(before) && !now.equals(logged)) {
-                LOG.warn("{} is waiting: {}", context.id(), now);
-                logged = now;
-            }
-            if (now == null) logged = null;
-            before = now;
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
-        }
+        return hindrance.describe();
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -19,11 +18,10 @@ final class IndexFolder {
     static void prepare(Path folder) {
         try {
             Files.createDirectories(folder);
-            deleteTree(sibling(folder, ".deleted"));
+            Disk.deleteTree(sibling(folder, ".deleted"));
             if (!Files.exists(folder.resolve("CURRENT")) && holdsTables(folder)) {
                 throw new DamagedIndexException("the index in " + folder + " has lost its CURRENT file");
             }
-
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -64,7 +62,7 @@ final class IndexFolder {
         Path deleted = sibling(folder, ".deleted");
         moveOver(folder, deleted);
         try {
-            deleteTree(deleted);
+            Disk.deleteTree(deleted);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -73,7 +71,7 @@ final class IndexFolder {
     private static void moveOver(Path folder, Path target) {
         if (!Files.exists(folder)) return;
         try {
-            deleteTree(target);
+            Disk.deleteTree(target);
             Files.move(folder, target, StandardCopyOption.ATOMIC_MOVE);
             Disk.syncDirectory(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
         } catch (IOException e) {
@@ -83,12 +81,5 @@ final class IndexFolder {
 
     private static Path sibling(Path folder, String suffix) {
         return folder.resolveSibling(folder.getFileName() + suffix);
-    }
-
-    private static void deleteTree(Path root) throws IOException {
-        if (!Files.exists(root)) return;
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
-        }
     }
 }

@@ -7,7 +7,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** File operations that are easy to get subtly wrong. */
 public final class Disk {
@@ -37,6 +39,14 @@ public final class Disk {
         createDirectory(parent);
         Files.createDirectories(directory);
         syncDirectory(parent);
+    }
+
+    /** Deletes the folder and all that it holds, if it exists. Nothing is synced. */
+    public static void deleteTree(Path root) throws IOException {
+        if (!Files.exists(root)) return;
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+        }
     }
 
     /** The JDK has no exception for ENOSPC or EDQUOT, so their messages have to do. */

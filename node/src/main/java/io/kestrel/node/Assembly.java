@@ -124,7 +124,7 @@ final class Assembly implements AutoCloseable {
                         appends,
                         subscriptions,
                         traffic,
-                        CatchUp.of(state, freshHeads)),
+                        CatchUpGauge.of(state, freshHeads)),
                 traffic);
         survey = new Survey(network, store::status);
 

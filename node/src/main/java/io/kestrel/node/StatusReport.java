@@ -25,10 +25,10 @@ record StatusReport(
         Appends appends,
         Subscriptions subscriptions,
         Traffic traffic,
-        CatchUp catchUp) {
+        CatchUpGauge catchUp) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
-        CatchUp.Progress progress = ready ? null : catchUp.progress();
+        CatchUpGauge.Progress progress = ready ? null : catchUp.progress();
         String waitingFor = waitingFor(ready);
         Member leader = consensus.leader();
         return new NodeStatus(
@@ -52,7 +52,7 @@ record StatusReport(
         return state.log().hasRoom() ? null : "space on its disk; free some, and it carries on by itself";
     }
 
-    private Map<String, Object> details(CatchUp.@Nullable Progress progress) {
+    private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
         details.put("indexHead", state.indexer().reached());
         if (progress != null) details.put("catchUp", progress.details());

@@ -231,9 +231,8 @@ final class NodeOptions {
     }
 
     private static void requireName(String what, String name) {
-        if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
-            throw CommandFailure.invalid(
-                    what + " must be up to 63 letters, digits, dots, dashes and underscores, not '" + name + "'.");
+        if (!Member.isName(name)) {
+            throw CommandFailure.invalid(what + " must be " + Member.NAME_RULE + ", not '" + name + "'.");
         }
     }
 

@@ -6,10 +6,13 @@ import io.kestrel.cli.Output;
 import io.kestrel.cli.Table;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.secrets.Secrets;
+import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,8 +31,7 @@ import picocli.CommandLine.Parameters;
           kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example""")
 @SuppressWarnings("NullAway.Init")
 public final class CertsCommand implements Runnable {
-    private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
-    private static final String HOST = "[A-Za-z0-9*][A-Za-z0-9.-]*|\\[[0-9A-Fa-f:.]+]";
+    private static final Pattern HOST = Pattern.compile("[A-Za-z0-9*][A-Za-z0-9.-]*|\\[[0-9A-Fa-f:.]+]");
 
     @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "As given to 'kestrel node'.")
     String cluster;
@@ -54,11 +56,12 @@ public final class CertsCommand implements Runnable {
 
     @Override
     public void run() {
-        require(cluster, NAME, "a cluster's name");
+        require(cluster, Member::isName, "a cluster's name");
         if (days < 1) throw CommandFailure.invalid("--days must be 1 or more.");
         nodes.forEach((id, hosts) -> {
-            require(id, NAME, "a node's id");
-            for (String host : hosts.split(",", -1)) require(host, HOST, "a host name or address, without a port");
+            require(id, Member::isName, "a node's id");
+            for (String host : hosts.split(",", -1))
+                require(host, HOST.asMatchPredicate(), "a host name or address, without a port");
         });
 
         Secrets secrets = Secrets.openOrCreate(out);
@@ -83,7 +86,7 @@ public final class CertsCommand implements Runnable {
         return table.toString();
     }
 
-    private static void require(String text, String pattern, String what) {
-        if (!text.matches(pattern)) throw CommandFailure.invalid("'" + text + "' is not " + what + ".");
+    private static void require(String text, Predicate<String> rule, String what) {
+        if (!rule.test(text)) throw CommandFailure.invalid("'" + text + "' is not " + what + ".");
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.client.decision;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One call of {@code decide} on its way to an outcome. */
@@ -93,8 +93,7 @@ final class Pending<R> {
 
     /** Ends it because a read or a look-up failed. */
     void fail(Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause = Causes.unwrap(failure);
         if (cause instanceof UnavailableException unavailable) fail(unavailable.asRefusal());
         else if (cause instanceof InvalidRequestException invalid) fail(invalid.answer());
         else outcome.completeExceptionally(cause);

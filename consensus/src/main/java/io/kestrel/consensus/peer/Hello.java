@@ -18,15 +18,8 @@ record Hello(String cluster, @Nullable UUID history, Member member, Lane lane) {
     private static final int MAX_BYTES = 4096;
 
     Frame toFrame() {
-        Encoder out = new Encoder()
-                .text(cluster)
-                .optionalUuid(history)
-                .text(member.id())
-                .text(member.peerAddress());
-        out.text(member.grpcAddress())
-                .text(member.httpAddress())
-                .flag(member.voter())
-                .choice(lane);
+        Encoder out =
+                new Encoder().text(cluster).optionalUuid(history).member(member).choice(lane);
         return new Frame(Frame.Type.HELLO, PROTOCOL_VERSION, 0, out.toBytes());
     }
 
@@ -39,11 +32,7 @@ record Hello(String cluster, @Nullable UUID history, Member member, Lane lane) {
         }
         try {
             Decoder in = new Decoder(frame.payload());
-            return new Hello(
-                    in.text(),
-                    in.optionalUuid(),
-                    new Member(in.text(), in.text(), in.text(), in.text(), in.flag()),
-                    in.choice(Lane.values()));
+            return new Hello(in.text(), in.optionalUuid(), in.member(), in.choice(Lane.values()));
         } catch (MalformedException e) {
             throw new ProtocolException("the peer's introduction is malformed: " + e.getMessage());
         }

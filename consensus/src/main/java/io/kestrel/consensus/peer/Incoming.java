@@ -1,11 +1,11 @@
 package io.kestrel.consensus.peer;
 
+import io.kestrel.model.Causes;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +69,7 @@ final class Incoming {
     }
 
     private void fail(long call, Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause = Causes.unwrap(failure);
         send(Frame.explaining(
                 Frame.Type.FAILED, call, Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
     }

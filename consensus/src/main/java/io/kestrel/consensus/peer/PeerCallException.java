@@ -1,6 +1,6 @@
 package io.kestrel.consensus.peer;
 
-import java.util.concurrent.CompletionException;
+import io.kestrel.model.Causes;
 
 /** A call to a peer got no answer, or its handler failed. */
 public final class PeerCallException extends RuntimeException {
@@ -20,7 +20,6 @@ public final class PeerCallException extends RuntimeException {
 
     /** The same, for any failure of a call, wrapped or not. */
     public static boolean mayHaveArrived(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        return !(cause instanceof PeerCallException call) || call.mayHaveArrived;
+        return !(Causes.unwrap(failure) instanceof PeerCallException call) || call.mayHaveArrived;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.wire;
 
+import io.kestrel.model.Member;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -47,6 +48,10 @@ public final class Decoder {
 
     public UUID uuid() {
         return new UUID(number(), number());
+    }
+
+    public Member member() {
+        return new Member(text(), text(), text(), text(), flag());
     }
 
     public List<String> texts() {

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.wire;
 
+import io.kestrel.model.Member;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -50,6 +51,14 @@ public final class Encoder {
 
     public Encoder uuid(UUID value) {
         return number(value.getMostSignificantBits()).number(value.getLeastSignificantBits());
+    }
+
+    public Encoder member(Member member) {
+        return text(member.id())
+                .text(member.peerAddress())
+                .text(member.grpcAddress())
+                .text(member.httpAddress())
+                .flag(member.voter());
     }
 
     public Encoder texts(Collection<String> values) {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.door;
 
+import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ public final class DeclinedException extends RuntimeException {
         try {
             return step.join();
         } catch (CompletionException e) {
-            Throwable cause = Desk.unwrap(e);
+            Throwable cause = Causes.unwrap(e);
             if (cause instanceof UnavailableException unavailable) throw unavailable;
             if (cause instanceof InvalidRequestException invalid) throw invalid;
             throw new DeclinedException(cause);

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.door;
 
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Causes;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
@@ -10,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -145,7 +145,7 @@ public final class Desk {
 
     /** The {@link InvalidRequestException} or {@link UnavailableException} that the sender of a failed call gets. */
     public static RuntimeException explain(Throwable failure) {
-        return switch (unwrap(failure)) {
+        return switch (Causes.unwrap(failure)) {
             case InvalidRequestException invalid -> invalid;
             case UnavailableException unavailable -> unavailable;
             case Throwable bug -> {
@@ -153,9 +153,5 @@ public final class Desk {
                 yield new UnavailableException("the node failed while handling this call; see its log", RETRY_AFTER);
             }
         };
-    }
-
-    public static Throwable unwrap(Throwable failure) {
-        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 }

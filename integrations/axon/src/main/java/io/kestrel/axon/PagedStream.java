@@ -1,9 +1,9 @@
 package io.kestrel.axon;
 
+import io.kestrel.model.Causes;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletionException;
 import org.axonframework.messaging.core.MessageStream;
 import org.axonframework.messaging.eventhandling.EventMessage;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,7 @@ final class PagedStream implements MessageStream<EventMessage> {
             if (ended) return;
             ended = page == null || page.last();
             if (page != null) waiting.addAll(page.entries());
-            else failure = error instanceof CompletionException ? error.getCause() : error;
+            else failure = Causes.unwrap(error);
             if (waiting.isEmpty() && !ended) {
                 fetch();
                 return;

@@ -6,6 +6,7 @@ import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Sockets;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
+import io.kestrel.log.Disk;
 import io.kestrel.model.Member;
 import io.kestrel.model.Query;
 import io.kestrel.model.StartupException;
@@ -20,13 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 
 /** A cluster of one in this process, on loopback and in a temporary folder. It is the same code as any other node. */
 public final class EmbeddedKestrel implements AutoCloseable {
@@ -132,8 +131,8 @@ public final class EmbeddedKestrel implements AutoCloseable {
     }
 
     private static void delete(Path dir) {
-        try (Stream<Path> paths = Files.walk(dir)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+        try {
+            Disk.deleteTree(dir);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,11 +1,11 @@
 package io.kestrel.lab.cluster;
 
+import io.kestrel.log.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** Whole-folder operations, on folders that no process is using. */
@@ -13,9 +13,8 @@ public final class Folders {
     private Folders() {}
 
     public static void delete(Path folder) {
-        if (!Files.exists(folder)) return;
-        try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+        try {
+            Disk.deleteTree(folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -57,6 +57,6 @@ record Branch(long replicas, List<Member> sample, @Nullable Vacancy vacancy) {
     }
 
     static Branch readFrom(Decoder in) {
-        return new Branch(in.number(), Fields.list(in, Fields::readMember), in.flag() ? Vacancy.readFrom(in) : null);
+        return new Branch(in.number(), Fields.list(in, Decoder::member), in.flag() ? Vacancy.readFrom(in) : null);
     }
 }

@@ -46,7 +46,7 @@ record FeedAnswer(
                 .sum();
         Encoder out = new Encoder(entryBytes + (outlook == null ? OTHER_FIELDS_BYTES : 16 * OTHER_FIELDS_BYTES))
                 .choice(verdict);
-        Fields.member(sender, out);
+        out.member(sender);
         Fields.fingerprint(tip, out);
         Fields.optional(out.number(stalenessMillis), outlook, Outlook::writeTo);
         Fields.list(out, referrals, Vacancy::writeTo);
@@ -59,7 +59,7 @@ record FeedAnswer(
         Decoder in = new Decoder(bytes);
         return new FeedAnswer(
                 in.choice(Verdict.values()),
-                Fields.readMember(in),
+                in.member(),
                 Fields.readFingerprint(in),
                 in.number(),
                 in.flag() ? Outlook.readFrom(in) : null,

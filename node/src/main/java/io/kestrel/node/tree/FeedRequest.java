@@ -29,7 +29,7 @@ record FeedRequest(
 
     CompletableFuture<FeedAnswer> send(PeerNetwork network, String address, Duration timeout) {
         Encoder out = new Encoder().choice(wish);
-        Fields.member(asker, out);
+        out.member(asker);
         Fields.fingerprint(last, out);
         Fields.optional(out, branch, Branch::writeTo);
         return network.call(address, PeerNetwork.Lane.BULK, PeerServices.FEED, out.toBytes(), timeout)
@@ -40,7 +40,7 @@ record FeedRequest(
         Decoder in = new Decoder(bytes);
         return new FeedRequest(
                 in.choice(Wish.values()),
-                Fields.readMember(in),
+                in.member(),
                 Fields.readFingerprint(in),
                 in.flag() ? Branch.readFrom(in) : null);
     }

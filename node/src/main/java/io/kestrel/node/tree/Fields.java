@@ -18,15 +18,7 @@ final class Fields {
     private Fields() {}
 
     static void member(Member member, Encoder out) {
-        out.text(member.id())
-                .text(member.peerAddress())
-                .text(member.grpcAddress())
-                .text(member.httpAddress())
-                .flag(member.voter());
-    }
-
-    static Member readMember(Decoder in) {
-        return new Member(in.text(), in.text(), in.text(), in.text(), in.flag());
+        out.member(member);
     }
 
     static void fingerprint(Fingerprint fingerprint, Encoder out) {

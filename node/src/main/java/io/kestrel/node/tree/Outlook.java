@@ -37,8 +37,8 @@ record Outlook(UUID history, long term, @Nullable Member leader, List<Member> vo
         return new Outlook(
                 in.uuid(),
                 in.number(),
-                in.flag() ? Fields.readMember(in) : null,
-                Fields.list(in, Fields::readMember),
+                in.flag() ? in.member() : null,
+                Fields.list(in, Decoder::member),
                 in.texts(),
                 Branch.readFrom(in));
     }

@@ -34,17 +34,13 @@ import org.jspecify.annotations.Nullable;
  * Sells through {@link BareServer}s, so the nodes get no help against overload. A buyer who is refused leaves. One whose
  * call is lost or in doubt sends it again.
  */
-final class BareShop implements Shop {
-    private static final int MOST_IN_FLIGHT = 500_000;
+final class BareShop extends TestBedShop {
 
-    private final TestBed bed;
-    private final Meter meter;
     private final EventLoopGroup loops;
     private final List<BareServer> servers;
 
     BareShop(TestBed bed, int serverCount) {
-        this.bed = bed;
-        meter = new Meter(bed.timeline(), bed.processes(), MOST_IN_FLIGHT);
+        super(bed);
         int threads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
         loops = new MultiThreadIoEventLoopGroup(threads, NioIoHandler.newFactory()) {
             // By default a loop may leave its sockets unread for a second, which would be the driver's wait.
@@ -61,20 +57,10 @@ final class BareShop implements Shop {
 
     @Override
     public void buy(Purchase purchase, long intendedNanos) {
-        Meter.Call call = meter.begin(intendedNanos, false);
+        Meter.Call call = meter().begin(intendedNanos, false);
         if (call == null) return;
         BareServer server = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
         server.loop.execute(() -> new Buyer(server, purchase, call).read());
-    }
-
-    @Override
-    public Meter meter() {
-        return meter;
-    }
-
-    @Override
-    public List<String> audit() {
-        return bed.audit(Rules.STANDARD);
     }
 
     @Override
@@ -94,15 +80,8 @@ final class BareShop implements Shop {
         Buyer(BareServer server, Purchase purchase, Meter.Call call) {
             this.server = server;
             this.call = call;
-            String seatName = Long.toString(purchase.seat());
-            order = new Order(
-                    Long.toString(purchase.fan()),
-                    Integer.toString(purchase.show()),
-                    List.of(seatName),
-                    null,
-                    purchase.data(),
-                    null);
-            seat = TicketEvents.ofSeat(order.show(), seatName);
+            order = purchase.toOrder("");
+            seat = TicketEvents.ofSeat(order.show(), order.seats().getFirst());
             fan = TicketEvents.ticketsOf(order.fan(), Rules.STANDARD).taken();
         }
 

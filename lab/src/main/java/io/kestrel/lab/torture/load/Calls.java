@@ -5,6 +5,7 @@ import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
@@ -14,7 +15,6 @@ import io.kestrel.model.UnavailableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -175,7 +175,7 @@ final class Calls {
         try {
             answer = question.get();
         } catch (CompletionException | UnavailableException | InvalidRequestException | UncheckedIOException e) {
-            Throwable cause = e instanceof CompletionException ? Objects.requireNonNullElse(e.getCause(), e) : e;
+            Throwable cause = Causes.unwrap(e);
             history.record(
                     new Fact.Unanswered(new Call(door.node(), door.route(), start, history.now()), cause.toString()));
             if (cause instanceof InvalidRequestException) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * How far a node that is not ready has come, and how long the rest will take. It learns that from being asked, so it
  * costs nothing while nobody looks.
  */
-final class CatchUp {
+final class CatchUpGauge {
     private static final Duration BETWEEN_SAMPLES = Duration.ofSeconds(1);
     /** The index advances in spurts, so speeds are taken over this many samples. */
     private static final int SAMPLES_KEPT = 10;
@@ -57,15 +57,15 @@ final class CatchUp {
     private final Deque<Sample> samples = new ArrayDeque<>();
     private long nextSampleNanos;
 
-    CatchUp(LongSupplier reached, Supplier<CompletableFuture<Long>> leadersHead, LongSupplier nanoClock) {
+    CatchUpGauge(LongSupplier reached, Supplier<CompletableFuture<Long>> leadersHead, LongSupplier nanoClock) {
         this.reached = reached;
         this.leadersHead = leadersHead;
         this.nanoClock = nanoClock;
         nextSampleNanos = nanoClock.getAsLong();
     }
 
-    static CatchUp of(LocalState state, FreshHeads freshHeads) {
-        return new CatchUp(
+    static CatchUpGauge of(LocalState state, FreshHeads freshHeads) {
+        return new CatchUpGauge(
                 state.indexer()::reached,
                 () -> freshHeads.get(Caller.within(0, BETWEEN_SAMPLES)).thenApply(FreshHead::position),
                 System::nanoTime);
