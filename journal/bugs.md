@@ -53,3 +53,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - After a start or a freeze, HTTP connections waited seconds to be accepted, because the listener shared a loop with busy connections. It has a thread of its own. `HttpAppendTest.connectionsAreAcceptedWhileAllLoopsButOneAreBusy`
 - With a long election timeout, a voter that missed a pulse while it was starting waited a twelfth of that timeout to be confirmed. Pulses now come at least every 50 ms, as they always did by default. `FailoverTest.aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer`
 - One flipped bit in the kind of a record in RocksDB's manifest made it loop for ever while opening, so the node never became ready, and a restart did not help. No bad record reaches RocksDB now, unless it is blank and in the last page. Seed 352814435. `ManifestTest`
+- A node that had to make its index anew while its disk was full stopped with exit code 70, where it should have waited. Found by reading the indexer. `IndexOnAFullDiskTest`

@@ -76,3 +76,16 @@ must read a page to write part of it, so a repair first fills the bad sectors wi
 This was first left undone, because a disk that fails every read for a moment would make a starting node give up its log. So a
 start never cuts what it cannot read, and stops instead. The bound of 64 sectors is a judgement, not a measurement. All this is
 tested on a model of such a disk (`BadSectorTest`), not on a real one.
+
+## A torn manifest
+
+A power loss can leave the last record of RocksDB's manifest at its full length with a sector missing. That led to a rebuild,
+which on a long log takes hours. The record is now cut off, if it lacks a sector and no record begins after it.
+
+This adds no new case: a manifest that merely ends early was always opened. Every prefix names a whole index, because a flush's
+postings and its checkpoint arrive in one record. The doubt was a record that had been synced and lost its sector later. If it
+was a flush, the index goes back one flush. If it was a merge, its inputs are gone, and the index is rebuilt as soon as one is missed.
+
+Cutting at any bad record would be as safe by that argument, but would pass rot off as a power loss, and hide a suspect disk.
+
+One wrong guess: that RocksDB skips a blank end by itself. It does not when the record began in the page before.

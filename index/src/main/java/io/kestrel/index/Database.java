@@ -46,9 +46,7 @@ final class Database implements IndexStore {
     }
 
     private RocksDB connect() {
-        if (Files.exists(folder.resolve("CURRENT")) && !Manifest.canBeOpened(folder))
-            throw remember(
-                    new DamagedIndexException("the manifest of the index in " + folder + " is missing or damaged"));
+        if (Files.exists(folder.resolve("CURRENT"))) checkManifest();
         try {
             try {
                 return RocksDB.open(settings.database, folder.toString());
@@ -60,6 +58,14 @@ final class Database implements IndexStore {
         } catch (RocksDBException e) {
             throw translate(e);
         }
+    }
+
+    private void checkManifest() {
+        if (Manifest.cutOffTornEnd(folder))
+            LOG.warn("Cut off the last write to the index in {}: it was unfinished, as after a power loss.", folder);
+        if (!Manifest.canBeOpened(folder))
+            throw remember(
+                    new DamagedIndexException("the manifest of the index in " + folder + " is missing or damaged"));
     }
 
     <T> T call(Call<T> call) {

@@ -7,6 +7,8 @@ import io.kestrel.disks.NativePowerCut;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,6 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** RocksDB's syncs cannot be seen from Java, so these tests leave its folder as a power loss could, and worse. */
 class PowerLossTest {
     private static final IndexOptions OPTIONS = IndexOptions.TINY.withFlushAge(Duration.ofDays(1));
+    private static final int SECTOR_BYTES = 512;
+    private static final int PAGE_BYTES = 32 << 10;
+    private static final int HEADER_BYTES = 7;
+    private static final int FIRST_PIECE = 2;
 
     @TempDir
     Path root;
@@ -31,7 +37,7 @@ class PowerLossTest {
     private final RandomTraffic traffic = new RandomTraffic(random, 5);
     private final History history = new History(ChainHead.EMPTY);
 
-    /** The tables are synced before the manifest names them, so this is all that a real cut can do to a flush. */
+    /** The tables are synced before the manifest names them, so a real cut can harm only a flush's record. */
     @Test
     void aFlushWhoseManifestRecordIsCutAnywhereTookEffectWhollyOrNotAtAll() throws Exception {
         Path folder = root.resolve("index");
@@ -60,6 +66,56 @@ class PowerLossTest {
                 catchUpAndCheck(index);
             }
         }
+    }
+
+    /** A disk writes a record's sectors in any order, so one may be missing though the file has its full length. */
+    @Test
+    void aFlushWhoseManifestRecordLacksASectorIsDoneAgainWithoutARebuild() throws IOException {
+        Path folder = root.resolve("index");
+        try (var index = open(folder)) {
+            pauseCompaction(index);
+            int withinAPage = 0;
+            for (boolean crossesAPage = false; !crossesAPage; ) {
+                long before = index.flushedThrough();
+                flushParts(index, 1);
+                int start = lastRecordIn(folder);
+                int last = (int) Files.size(manifestIn(folder)) - 1;
+                crossesAPage = start / PAGE_BYTES != last / PAGE_BYTES;
+                if (!crossesAPage && (start / SECTOR_BYTES == last / SECTOR_BYTES || ++withinAPage > 3)) continue;
+                for (int at = start; at <= last; at += SECTOR_BYTES - at % SECTOR_BYTES) {
+                    Path torn = copyOf(folder, "torn" + at);
+                    if (!loseRestOfSector(manifestIn(torn), at)) continue;
+                    try (var reopened = open(torn)) {
+                        assertThat(reopened.head().position()).isEqualTo(before);
+                        catchUpAndCheck(reopened);
+                    }
+                }
+            }
+            assertThat(withinAPage).isPositive();
+            index.close(false);
+        }
+    }
+
+    /** No power loss does this: the merged files are deleted only once the record has been synced. */
+    @Test
+    void aMergeWhoseManifestRecordLosesASectorAfterwardsIsDamage() throws IOException {
+        Path folder = root.resolve("index");
+        try (var index = open(folder)) {
+            do {
+                flushParts(index, 2);
+                ((Database) index.database()).call(rocks -> {
+                    rocks.compactRange();
+                    return true;
+                });
+            } while (lastRecordIn(folder) + 32 > lastSectorIn(folder)
+                    || Files.size(manifestIn(folder)) < lastSectorIn(folder) + 32);
+            index.close(false);
+        }
+        assertThat(loseRestOfSector(manifestIn(folder), lastSectorIn(folder))).isTrue();
+
+        assertThatThrownBy(() -> open(folder).close())
+                .isInstanceOf(DamagedIndexException.class)
+                .hasMessageContaining(".sst");
     }
 
     /** RocksDB takes zeros where a record should begin for padding, and reads on from the next page of 32 KiB. */
@@ -110,6 +166,31 @@ class PowerLossTest {
         }
         assertThat(survived).isPositive();
         assertThat(rebuilt).isPositive();
+    }
+
+    /** Where the manifest's last record begins. A flush writes two, and syncs the first before the second. */
+    private static int lastRecordIn(Path folder) throws IOException {
+        var file = ByteBuffer.wrap(Files.readAllBytes(manifestIn(folder))).order(ByteOrder.LITTLE_ENDIAN);
+        int last = 0;
+        for (int at = 0; at < file.limit(); ) {
+            if (file.get(at + HEADER_BYTES - 1) <= FIRST_PIECE) last = at;
+            at += HEADER_BYTES + Short.toUnsignedInt(file.getShort(at + 4));
+            if (PAGE_BYTES - at % PAGE_BYTES < HEADER_BYTES) at += PAGE_BYTES - at % PAGE_BYTES;
+        }
+        return last;
+    }
+
+    private static int lastSectorIn(Path folder) throws IOException {
+        return (int) (Files.size(manifestIn(folder)) - 1) / SECTOR_BYTES * SECTOR_BYTES;
+    }
+
+    /** Returns false if there were only zeros to lose. */
+    private static boolean loseRestOfSector(Path file, int at) throws IOException {
+        byte[] whole = Files.readAllBytes(file);
+        byte[] torn = whole.clone();
+        Arrays.fill(torn, at, Math.min(torn.length, at + SECTOR_BYTES - at % SECTOR_BYTES), (byte) 0);
+        Files.write(file, torn);
+        return !Arrays.equals(whole, torn);
     }
 
     private static void pauseCompaction(EventIndex index) {

@@ -6,9 +6,12 @@ import io.kestrel.index.IndexOptions;
 import io.kestrel.index.PreparedBatch;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.DamagedLogException;
+import io.kestrel.log.Disk;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +31,7 @@ public final class Indexer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long AWAIT_ROOM_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long AWAIT_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long AWAIT_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -46,6 +50,7 @@ public final class Indexer implements AutoCloseable {
     private final AtomicLong rebuilds = new AtomicLong();
     private volatile @Nullable EventIndex index;
     private volatile boolean held;
+    private boolean awaitsRoom;
 
     /** Null until the index has been found to end on a batch of this log. */
     private @Nullable BatchesAhead feed;
@@ -114,6 +119,11 @@ public final class Indexer implements AutoCloseable {
         } catch (DamagedLogException damage) {
             failures.explain(damage);
             return AWAIT_REPAIR_NANOS;
+        } catch (UncheckedIOException failure) {
+            if (index != null || !Disk.isFull(Objects.requireNonNull(failure.getCause()))) throw failure;
+            if (!awaitsRoom) LOG.warn("The disk is full. The index in {} is made once there is room.", folder);
+            awaitsRoom = true;
+            return AWAIT_ROOM_NANOS;
         }
     }
 
@@ -122,6 +132,7 @@ public final class Indexer implements AutoCloseable {
         if (open == null) {
             open = EventIndex.open(folder, options, applied::durableThrough, origin);
             index = open;
+            awaitsRoom = false;
         }
         return open;
     }
