@@ -82,7 +82,7 @@ final class PagedStream implements MessageStream<EventMessage> {
             if (ended) return;
             ended = page == null || page.last();
             if (page != null) waiting.addAll(page.entries());
-            else failure = Causes.unwrap(error);
+            else if (error != null) failure = Causes.unwrap(error);
             if (waiting.isEmpty() && !ended) {
                 fetch();
                 return;
