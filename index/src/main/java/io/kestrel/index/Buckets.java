@@ -49,6 +49,14 @@ final class Buckets {
         }
     }
 
+    /** Loads the name's bucket into the processor's cache. The caller must use the result. */
+    int touch(Name name) {
+        byte[] page = pageOf(name).bytes;
+        if (page == null) return 0;
+        int start = startOf(name);
+        return page[start] + page[start + 64] + page[start + 128] + page[start + 192] + page[start + BUCKET_BYTES - 1];
+    }
+
     /** In one atomic step. Null stands for no value, and a value that is too long is not kept. */
     void update(Name name, UnaryOperator<byte @Nullable []> change) {
         Page page = pageOf(name);

@@ -34,6 +34,12 @@ final class SeenTerms {
         return filter.length == 0 || (~filter[wordOf(term.hash, filter)] & bitsOf(term.hash)) == 0;
     }
 
+    /** Loads the term's word into the processor's cache. The caller must use the result. */
+    long touch(Name term) {
+        long[] filter = words;
+        return filter.length == 0 ? 0 : filter[wordOf(term.hash, filter)];
+    }
+
     /** Must come before readers hear of the part's flush. */
     void addAll(NameTable names) {
         for (int number = 0; number < names.size() && words.length > 0; number++) add(names.hash(number));

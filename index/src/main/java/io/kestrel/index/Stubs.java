@@ -12,7 +12,14 @@ final class Stubs {
     /** A read of the latest event asks for one more, to tell whether it was cut short. */
     private static final int POSTINGS = 2;
 
+    /** So many terms' memory is asked for at once, so that their misses in the processor's cache overlap. */
+    private static final int GROUP = 16;
+
     private final Buckets buckets;
+
+    /** Keeps the compiler from removing the touches. */
+    @SuppressWarnings("unused")
+    private long touched;
 
     /** The end of the newest flush that has begun to update the stubs. */
     private volatile long updatingThrough;
@@ -54,15 +61,23 @@ final class Stubs {
         if (!used) return;
         MemoryPart part = frozen.part();
         var out = new Varints.Writer();
-        for (int number = 0; number < part.terms.size(); number++) {
-            var term = new Name(part.terms.name(number));
-            Run run = part.run(number, Long.MAX_VALUE);
-            boolean isNew = startsStubs && !seen.mayHold(term);
-            buckets.update(term, old -> {
-                if (old == null && !isNew) return null;
-                PostingBlock stub = old == null ? PostingBlock.EMPTY : PostingBlock.decode(old, false);
-                return stub.shortened(run, POSTINGS).encode(out);
-            });
+        Name[] group = new Name[GROUP];
+        for (int first = 0; first < part.terms.size(); first += GROUP) {
+            int count = Math.min(GROUP, part.terms.size() - first);
+            for (int i = 0; i < count; i++) group[i] = new Name(part.terms.name(first + i));
+            long sum = 0;
+            for (int i = 0; i < count; i++) sum += buckets.touch(group[i]) + seen.touch(group[i]);
+            touched = sum;
+            for (int i = 0; i < count; i++)
+                extend(group[i], part.run(first + i, Long.MAX_VALUE), startsStubs && !seen.mayHold(group[i]), out);
         }
+    }
+
+    private void extend(Name term, Run run, boolean isNew, Varints.Writer out) {
+        buckets.update(term, old -> {
+            if (old == null && !isNew) return null;
+            PostingBlock stub = old == null ? PostingBlock.EMPTY : PostingBlock.decode(old, false);
+            return stub.shortened(run, POSTINGS).encode(out);
+        });
     }
 }
