@@ -140,8 +140,8 @@ final class Database implements IndexStore {
     }
 
     @Override
-    public void hurryCompaction(boolean hurry) {
-        settings.hurryCompaction(hurry);
+    public void limitCompaction(long bytesPerSecond) {
+        settings.limitCompaction(bytesPerSecond);
     }
 
     @Override

@@ -21,11 +21,6 @@ final class Flusher {
     private static final Duration IDLE_WAIT = Duration.ofMillis(250);
     private static final Duration SHORT_WAIT = Duration.ofMillis(5);
     private static final Duration RETRY_WAIT = Duration.ofMillis(500);
-    /** Each file that awaits compaction slows every look-up, so beyond this many the flushes give way. */
-    private static final int MAX_UNCOMPACTED_FILES = 80;
-
-    /** Before it comes to that, compaction is allowed more of the disk. */
-    private static final int HURRY_FROM_FILES = 32;
 
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
     private static final int KEY_TIME_SAMPLE = 255;
@@ -43,6 +38,8 @@ final class Flusher {
     private final Memory memory;
     private final PartWriter writer;
     private final Sweeper sweeper;
+    private final CompactionPace pace;
+    private final long fullPartBytes;
     private final int horizonKeys;
     private final long originPosition;
     private final LongSupplier logDurableThrough;
@@ -71,6 +68,8 @@ final class Flusher {
         this.memory = memory;
         this.writer = writer;
         this.sweeper = new Sweeper(database, files, options, originPosition);
+        this.pace = new CompactionPace(options.compactionBytesPerSecond(), System.nanoTime());
+        this.fullPartBytes = options.partBytes() / 2;
         this.horizonKeys = options.horizonKeys();
         this.logDurableThrough = logDurableThrough;
         this.horizonMillis = memory.layers().keyHorizon().fromMillis();
@@ -83,7 +82,7 @@ final class Flusher {
     private void run() {
         var random = new SplittableRandom();
         while (!stopping && database.damage() == null) {
-            database.hurryCompaction(database.uncompactedFiles() >= HURRY_FROM_FILES);
+            database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
             if (memory.nextToFlush(files.seenTerms.isLoading() ? LOADING_WAIT : IDLE_WAIT) == null) {
                 loadSeenTerms(TERMS_PER_LOAD);
                 sweepIfDue();
@@ -124,6 +123,7 @@ final class Flusher {
             files.stubs.update(frozen, files.seenTerms, memory.partsToFlush() == 1);
             files.seenTerms.addAll(frozen.part().terms);
             memory.flushed(horizon);
+            if (frozen.part().usedBytes() >= fullPartBytes) pace.onFullPart(System.nanoTime());
             ingestInDoubt = false;
             return true;
         });
@@ -220,7 +220,7 @@ final class Flusher {
 
     private void giveWayToCompaction() {
         long deadline = System.nanoTime() + MAX_COMPACTION_WAIT.toNanos();
-        while (!stopping && database.uncompactedFiles() > MAX_UNCOMPACTED_FILES && System.nanoTime() - deadline < 0)
+        while (!stopping && database.uncompactedFiles() > CompactionPace.MOST_FILES && System.nanoTime() - deadline < 0)
             pause(SHORT_WAIT);
     }
 

@@ -9,8 +9,8 @@ import java.time.Duration;
  * @param cacheBytes native memory for the files' blocks, filters and block indexes
  * @param flushAge the longest that an event waits before it is written to a file
  * @param threads how many threads may write files, and how many may compact them
- * @param compactionBytesPerSecond the cap on compaction's writes, which share a disk with the log; four times
- *     that while compaction is far behind
+ * @param compactionBytesPerSecond the cap on compaction's writes while the node is busy; up to 32 times that while it is
+ *     quiet, or compaction is behind
  * @param blockPostings the size of the blocks that a long posting list is cut into
  */
 public record IndexOptions(
@@ -24,11 +24,11 @@ public record IndexOptions(
 
     /** For a node that takes hundreds of thousands of events a second. */
     public static final IndexOptions DEFAULT =
-            new IndexOptions(384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 96 * MIB, 256);
+            new IndexOptions(384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256);
 
     /** For a node that must fit in 200 MiB. */
     public static final IndexOptions SMALL =
-            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 32 * MIB, 256);
+            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256);
 
     /** For tests: a few hundred events fill the memory and reach the files. */
     public static final IndexOptions TINY = new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8);

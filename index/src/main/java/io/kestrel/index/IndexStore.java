@@ -63,7 +63,7 @@ interface IndexStore extends AutoCloseable {
     /** Zero if the store cannot say. Whoever uses it next will hear why. */
     int uncompactedFiles();
 
-    void hurryCompaction(boolean hurry);
+    void limitCompaction(long bytesPerSecond);
 
     /** See {@link EventIndex#verify}. */
     void verify(LongConsumer throttle);

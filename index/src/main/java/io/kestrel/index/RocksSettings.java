@@ -25,7 +25,7 @@ final class RocksSettings implements AutoCloseable {
     private static final long WRITE_BACK_BYTES = MIB / 2;
 
     private static final long RATE_REFILL_MICROS = 10_000;
-    private static final int HURRY_FACTOR = 4;
+
     /** Each file of a flush counts as a run, though a look-up asks only one of them. */
     private static final int MAX_SORTED_RUNS = 20;
     /** A run can be cut into several files only if it has a level to itself. */
@@ -33,7 +33,6 @@ final class RocksSettings implements AutoCloseable {
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
     private final RateLimiter compactionRate;
-    private final long compactionBytesPerSecond;
 
     final Options database;
     /** For a flush's postings. Every look-up asks each such file, and a filter in one piece answers in half the time. */
@@ -46,8 +45,8 @@ final class RocksSettings implements AutoCloseable {
 
     RocksSettings(IndexOptions options) {
         NativeLibrary.load();
-        compactionBytesPerSecond = options.compactionBytesPerSecond();
-        compactionRate = own(new RateLimiter(compactionBytesPerSecond, RATE_REFILL_MICROS));
+
+        compactionRate = own(new RateLimiter(options.compactionBytesPerSecond(), RATE_REFILL_MICROS));
         BlockBasedTableConfig format = tableFormat(options);
         database = own(new Options())
                 .setCreateIfMissing(true)
@@ -90,9 +89,8 @@ final class RocksSettings implements AutoCloseable {
         scans = own(new ReadOptions()).setFillCache(false);
     }
 
-    /** The usual cap suits the rate of appends. A node that catches up or rebuilds indexes several times as fast. */
-    void hurryCompaction(boolean hurry) {
-        compactionRate.setBytesPerSecond((hurry ? HURRY_FACTOR : 1) * compactionBytesPerSecond);
+    void limitCompaction(long bytesPerSecond) {
+        compactionRate.setBytesPerSecond(bytesPerSecond);
     }
 
     private CompactionOptionsUniversal tiering() {

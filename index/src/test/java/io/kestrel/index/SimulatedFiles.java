@@ -119,7 +119,7 @@ final class SimulatedFiles implements HandOverSimulation.Medium {
         }
 
         @Override
-        public void hurryCompaction(boolean hurry) {}
+        public void limitCompaction(long bytesPerSecond) {}
 
         @Override
         public void verify(LongConsumer throttle) {
