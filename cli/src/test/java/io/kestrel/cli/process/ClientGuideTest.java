@@ -16,28 +16,17 @@ import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collections;
-import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The examples in the client's guide and in the guide to modelling are this code, and work. */
 @SuppressWarnings("UnusedVariable")
 class ClientGuideTest extends RealProcessTest {
-    private static final Path THIS_FILE = Path.of("src/test/java/io/kestrel/cli/process/ClientGuideTest.java");
-
     @Test
-    void everyExampleIsInThisFile() throws IOException {
-        for (String guide : List.of("client.md", "modelling.md")) {
-            String[] parts = Files.readString(Path.of("../docs", guide)).split("```java\n");
-            assertThat(parts).hasSizeGreaterThan(1);
-            for (int i = 1; i < parts.length; i++) {
-                assertThat(Files.readString(THIS_FILE)).containsIgnoringWhitespaces(parts[i].split("```")[0]);
-            }
-        }
+    void everyExampleIsInThisFile() {
+        new Guide("docs/client.md").requireJavaIsCopiedIn(getClass());
+        new Guide("docs/modelling.md").requireJavaIsCopiedIn(getClass());
     }
 
     @Test

@@ -11,21 +11,22 @@ import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The README's examples do what it says. */
 class ReadmeTest extends RealProcessTest {
-    private static final Path THIS_FILE = Path.of("src/test/java/io/kestrel/cli/process/ReadmeTest.java");
+    private final Guide readme = new Guide("README.md");
 
     @Test
     void theCommandsPrintWhatTheirCommentsSay() throws IOException {
         start(1);
-        List<String> examples =
-                block("sh").lines().filter(line -> line.contains(" # ")).toList();
+        List<String> examples = readme.fenced("sh")
+                .getFirst()
+                .lines()
+                .filter(line -> line.contains(" # "))
+                .toList();
         assertThat(examples).isNotEmpty();
 
         for (String example : examples) {
@@ -35,8 +36,8 @@ class ReadmeTest extends RealProcessTest {
     }
 
     @Test
-    void theJavaExampleIsThisCodeAndSellsTheSeatOnce() throws IOException {
-        assertThat(Files.readString(THIS_FILE)).containsIgnoringWhitespaces(block("java"));
+    void theJavaExampleIsThisCodeAndSellsTheSeatOnce() {
+        readme.requireJavaIsCopiedIn(getClass());
         start(1);
 
         assertThat(buy(client())).isInstanceOf(Outcome.Accepted.class);
@@ -61,11 +62,5 @@ class ReadmeTest extends RealProcessTest {
                 .http()
                 .post(words[2].substring(words[2].indexOf('/')), words[4].replace("'", ""))
                 .body();
-    }
-
-    private static String block(String language) throws IOException {
-        return Files.readString(Path.of("../README.md"))
-                .split("```" + language + "\n")[1]
-                .split("```")[0];
     }
 }
