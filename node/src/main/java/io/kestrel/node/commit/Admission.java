@@ -21,10 +21,11 @@ final class Admission {
 
     boolean admit(PendingAppend pending) {
         int slot = Long.hashCode(pending.caller.client()) & (SLOTS - 1);
-        // An append's own size is not counted against it, so the largest legal one fits even a small node.
-        if (2 * heldByClient.get(slot) >= capacityBytes - heldBytes.get()) return false;
-        add(slot, pending.weightBytes);
-        pending.whenItLeavesPipeline(() -> add(slot, -pending.weightBytes));
+        // Capped, so that the largest legal append fits even a small node, and leaves room there.
+        long charge = Math.min(pending.weightBytes, capacityBytes / 4);
+        if (2 * (heldByClient.get(slot) + charge) > capacityBytes - heldBytes.get()) return false;
+        add(slot, charge);
+        pending.whenItLeavesPipeline(() -> add(slot, -charge));
         return true;
     }
 

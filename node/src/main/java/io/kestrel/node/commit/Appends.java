@@ -28,6 +28,7 @@ public final class Appends implements AutoCloseable {
     private final TurnKeeper turns;
     private final CommitLoop commitLoop;
     private final Resolver resolver;
+    private final SlowLane slowLane;
     private final Doorman doorman;
 
     public Appends(
@@ -59,6 +60,7 @@ public final class Appends implements AutoCloseable {
         this.resolver = new Resolver(
                 state.indexed(), state.applied(), freshHeads, workers.resolves(), workers.failures(), commitLoop);
 
+        this.slowLane = new SlowLane(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines());
         this.doorman = new Doorman(state.indexed(), freshHeads, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
@@ -104,7 +106,7 @@ public final class Appends implements AutoCloseable {
             workers.deadlines().watch(pending);
             if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
             else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
-            else resolver.resolve(pending);
+            else slowLane.pass(pending);
         }
         return pending.answer;
     }

@@ -28,6 +28,7 @@ final class PendingAppend implements Deadlines.Watched {
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int OVERHEAD_BYTES = 1024;
+    private static final Runnable NOTHING = () -> {};
 
     private enum Stage {
         WAITING,
@@ -43,7 +44,9 @@ final class PendingAppend implements Deadlines.Watched {
 
     private final long giveUpNanos;
     private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.WAITING);
-    private final AtomicReference<@Nullable Runnable> onLeftPipeline = new AtomicReference<>();
+    /** Null once it has left. */
+    private final AtomicReference<@Nullable Runnable> onLeftPipeline = new AtomicReference<>(NOTHING);
+
     private volatile @Nullable List<AppendResult> settled;
     private List<EncodedAppend> encoded = List.of();
 
@@ -96,8 +99,11 @@ final class PendingAppend implements Deadlines.Watched {
         answer.complete(answers);
     }
 
+    /** Runs it at once if it has left already. */
     void whenItLeavesPipeline(Runnable action) {
-        onLeftPipeline.set(action);
+        Runnable earlier = onLeftPipeline.getAndUpdate(
+                others -> others == null ? null : others.equals(NOTHING) ? action : both(others, action));
+        if (earlier == null) action.run();
     }
 
     long giveUpNanos() {
@@ -116,6 +122,13 @@ final class PendingAppend implements Deadlines.Watched {
 
     private void leavePipeline() {
         if (onLeftPipeline.getAndSet(null) instanceof Runnable action) action.run();
+    }
+
+    private static Runnable both(Runnable first, Runnable second) {
+        return () -> {
+            first.run();
+            second.run();
+        };
     }
 
     private static int weigh(Group group) {

@@ -1,0 +1,106 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.node.work.Deadlines;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Keeps large appends from filling the way to the log, where nothing can overtake. While there are small appends too, only
+ * a batch's worth of large ones is under way at once, and each leaves its room empty for as long again as it took. Their
+ * clients take turns. One that waits here has not been judged, so it can still be Refused. See journal/overload.md.
+ */
+final class SlowLane {
+    private static final int LARGE_MEMBER_BYTES = 64 << 10;
+    private static final long COMPANY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** One that took longer met a fault, which says nothing about its cost. */
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final int roomBytes;
+    private final Deadlines deadlines;
+    private final Consumer<PendingAppend> onward;
+    /** By client, in the order of their turns. {@link Admission} bounds it. */
+    private final LinkedHashMap<Long, ArrayDeque<PendingAppend>> waiting = new LinkedHashMap<>();
+
+    private volatile boolean sawSmall;
+    private long sawSmallNanos = System.nanoTime() - COMPANY_NANOS;
+    private long takenBytes;
+
+    SlowLane(int roomBytes, Deadlines deadlines, Consumer<PendingAppend> onward) {
+        this.roomBytes = roomBytes;
+        this.deadlines = deadlines;
+        this.onward = onward;
+    }
+
+    /** Sends a small append on at once, and a large one in its turn. */
+    void pass(PendingAppend pending) {
+        if (isLarge(pending)) {
+            join(pending);
+            pending.whenItLeavesPipeline(() -> withdraw(pending));
+            release();
+        } else {
+            if (!sawSmall) sawSmall = true;
+            onward.accept(pending);
+        }
+    }
+
+    /** A crowd's groups are not large for having many members: a loser must reach its line quickly. */
+    private boolean isLarge(PendingAppend pending) {
+        return pending.weightBytes > LARGE_MEMBER_BYTES
+                && (pending.weightBytes > roomBytes
+                        || pending.weightBytes / pending.group.members().size() > LARGE_MEMBER_BYTES);
+    }
+
+    private void release() {
+        for (PendingAppend pending : takeThoseThatFit()) {
+            long beganNanos = System.nanoTime();
+            pending.whenItLeavesPipeline(() -> rest(System.nanoTime() - beganNanos, pending.weightBytes));
+            onward.accept(pending);
+        }
+    }
+
+    private void rest(long tookNanos, int bytes) {
+        deadlines.after(Duration.ofNanos(Math.min(tookNanos, LONGEST_REST_NANOS)), () -> {
+            giveBack(bytes);
+            release();
+        });
+    }
+
+    private synchronized void join(PendingAppend pending) {
+        waiting.computeIfAbsent(pending.caller.client(), _ -> new ArrayDeque<>())
+                .add(pending);
+    }
+
+    private synchronized void withdraw(PendingAppend pending) {
+        ArrayDeque<PendingAppend> line = waiting.get(pending.caller.client());
+        if (line != null && line.remove(pending) && line.isEmpty()) waiting.remove(pending.caller.client());
+    }
+
+    private synchronized void giveBack(int bytes) {
+        takenBytes -= bytes;
+    }
+
+    private synchronized List<PendingAppend> takeThoseThatFit() {
+        List<PendingAppend> taken = new ArrayList<>();
+        boolean alone = !hasCompany();
+        while (!waiting.isEmpty() && (alone || takenBytes < roomBytes)) {
+            Map.Entry<Long, ArrayDeque<PendingAppend>> turn = waiting.pollFirstEntry();
+            taken.add(turn.getValue().remove());
+            takenBytes += taken.getLast().weightBytes;
+            if (!turn.getValue().isEmpty()) waiting.putLast(turn.getKey(), turn.getValue());
+        }
+        return taken;
+    }
+
+    private boolean hasCompany() {
+        long nowNanos = System.nanoTime();
+        if (sawSmall) sawSmallNanos = nowNanos;
+        sawSmall = false;
+        return nowNanos - sawSmallNanos < COMPANY_NANOS;
+    }
+}
