@@ -101,6 +101,24 @@ class GrpcCallsTest extends DoorTest {
     }
 
     @Test
+    void aScanThatSearchesForLongSendsEmptyPages() {
+        store.add(2, SOLD);
+        store.searching = true;
+        Iterator<Wire.Page> pages =
+                calls.scan(ToWire.scan(Selection.events(Query.ALL), Consistency.FRESH, store.history));
+
+        Wire.Page signOfLife = pages.next();
+        store.searching = false;
+
+        assertThat(signOfLife.getHead()).isEqualTo(2);
+        assertThat(signOfLife.getMatches().getEventsCount()).isZero();
+        assertThat(pages)
+                .toIterable()
+                .flatMap(page -> page.getMatches().getEventsList())
+                .hasSize(2);
+    }
+
+    @Test
     void aScanKeepsItsHeadAndWaitsForItsReader() {
         store.add(90, MEGABYTE);
         Iterator<Wire.Page> pages =

@@ -64,6 +64,9 @@ final class MemoryStore implements EventStore, Administration {
     volatile Member leader = SELF;
     volatile @Nullable AppendResult forcedAnswer;
     volatile int failAfterPages = Integer.MAX_VALUE;
+    /** While it is set, a streamed read finds nothing yet. */
+    volatile boolean searching;
+
     volatile Caller lastCaller = new Caller(0, 0);
 
     private final List<StoredEvent> log = new ArrayList<>();
@@ -118,6 +121,15 @@ final class MemoryStore implements EventStore, Administration {
             @Override
             public Position head() {
                 return head;
+            }
+
+            @Override
+            public Matches select(Selection selection, Subscription.PageGate gate) {
+                while (searching) {
+                    gate.requireOpen();
+                    LockSupport.parkNanos(5_000_000);
+                }
+                return gate.read(() -> select(selection));
             }
 
             @Override

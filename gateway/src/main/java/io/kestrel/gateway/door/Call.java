@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Call {
     private static final long RESEND_NANOS = 20_000_000;
+    private static final long LONGEST_SILENCE_NANOS = 1_000_000_000;
 
     private final Desk desk;
     private final Client client;
@@ -53,7 +54,7 @@ public final class Call {
     private volatile @Nullable Thread thread;
     private volatile boolean cutOff;
 
-    /** Takes each page of a long read. Only the last can be {@code truncated}, by the limit of the selection. */
+    /** Takes each page of a long read, of which any may be empty. Only the last can be {@code truncated}, by the limit of the selection. */
     public interface PageSink {
         void accept(List<StoredEvent> events, boolean truncated);
     }
@@ -167,9 +168,17 @@ public final class Call {
 
     /** Hands over all of a selection's events, however many. Returns whether its limit cut it short. */
     public boolean scan(Snapshot snapshot, Selection selection, PageSink sink) {
-        try (PagePool.Slot slot = openSlot()) {
+        var sentAtNanos = new AtomicLong(System.nanoTime());
+        // A client takes silence for a dead node, so a long search sends empty pages.
+        Runnable whileSearching = () -> {
+            if (System.nanoTime() - sentAtNanos.get() < LONGEST_SILENCE_NANOS || !writable.getAsBoolean()) return;
+            sink.accept(List.of(), false);
+            sentAtNanos.set(System.nanoTime());
+        };
+        try (PagePool.Slot slot = openSlot(whileSearching)) {
             return scan(wanted -> snapshot.select(wanted, slot), selection, (events, truncated) -> {
                 sink.accept(events, truncated);
+                sentAtNanos.set(System.nanoTime());
                 awaitWritable();
                 slot.sent();
             });
@@ -247,7 +256,15 @@ public final class Call {
     }
 
     private PagePool.Slot openSlot() {
-        return desk.pages().open(this::requireOpen, () -> {
+        return openSlot(() -> {});
+    }
+
+    private PagePool.Slot openSlot(Runnable whileWaiting) {
+        Runnable goOn = () -> {
+            requireOpen();
+            whileWaiting.run();
+        };
+        return desk.pages().open(goOn, () -> {
             cutOff = true;
             wake();
         });
