@@ -93,6 +93,8 @@ public final class OverloadScenario implements Scenario {
             Phase afterKill = rush.measure(length);
             List<Phase> easedAfterKill = ease(peak, length);
             long electionsAfterKill = term() - secondTerm;
+            // No target rests on it. It shows how much of a shortfall is just the missing node.
+            double peakOfTheRest = peak(half.dividedBy(5), length);
             leader.start();
 
             // The median, since one slow second among the calm ones would make any recovery look quick.
@@ -105,6 +107,8 @@ public final class OverloadScenario implements Scenario {
             report.figure("peakPerSecond", peak)
                     .figure("offeredPerSecond", RUSH * firstPeak)
                     .figure("offeredTimesPeak", RUSH * firstPeak / peak)
+                    .figure("peakOfSurvivorsPerSecond", peakOfTheRest)
+                    .figure("committedAfterKillPerSecond", afterKill.committedPerSecond())
                     .figure("calmP99Ms", normalMs)
                     .figure("longestGapAfterKillMs", afterKill.longestGapMs());
             judge("", healthy.committedPerSecond() / peak, secondsUntilNormal(eased, normalMs));
