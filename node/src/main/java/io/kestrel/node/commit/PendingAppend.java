@@ -28,7 +28,7 @@ final class PendingAppend implements Deadlines.Watched {
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int OVERHEAD_BYTES = 1024;
-    private static final Runnable NOTHING = () -> {};
+    private static final Runnable NOTHING = PendingAppend::nothing;
 
     private enum Stage {
         WAITING,
@@ -123,6 +123,8 @@ final class PendingAppend implements Deadlines.Watched {
     private void leavePipeline() {
         if (onLeftPipeline.getAndSet(null) instanceof Runnable action) action.run();
     }
+
+    private static void nothing() {}
 
     private static Runnable both(Runnable first, Runnable second) {
         return () -> {
