@@ -95,6 +95,8 @@ public final class OverloadScenario implements Scenario {
             long electionsAfterKill = term() - secondTerm;
             // No target rests on it. It shows how much of a shortfall is just the missing node.
             double peakOfTheRest = peak(half.dividedBy(5), length);
+            rush.close();
+            meter.awaitIdle(PATIENCE);
             leader.start();
 
             // The median, since one slow second among the calm ones would make any recovery look quick.
