@@ -54,3 +54,6 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With a long election timeout, a voter that missed a pulse while it was starting waited a twelfth of that timeout to be confirmed. Pulses now come at least every 50 ms, as they always did by default. `FailoverTest.aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer`
 - One flipped bit in the kind of a record in RocksDB's manifest made it loop for ever while opening, so the node never became ready, and a restart did not help. No bad record reaches RocksDB now, unless it is blank and in the last page. Seed 352814435. `ManifestTest`
 - A node that had to make its index anew while its disk was full stopped with exit code 70, where it should have waited. Found by reading the indexer. `IndexOnAFullDiskTest`
+- A request larger than a small node's whole budget was let through alone, but counted in full, so every other connection was Refused until it had arrived. It is an overdraft now, outside what the others share. An append over the limits was also Refused there, not Invalid. `OversizedAppendTest`, `BudgetTest`
+- Six connections with an append of 8 MB each filled the leader's room for waiting appends, and others' small ones were Refused. Found by measuring bystanders. `LargeAppendsTest`
+- A scan said nothing while it searched, so after 3 s the client took its node for dead and began again elsewhere. `GrpcCallsTest.aScanThatSearchesForLongSendsEmptyPages`

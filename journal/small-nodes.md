@@ -35,7 +35,16 @@ were written to kill a small node found these, and each now follows the heap:
 | A page of events | 2 MiB | 256 KiB |
 | Copies of entries for a replica's children | one each | 3.6 MiB in all; the children take turns |
 
-An oversized request is Refused and not Invalid. Invalid is final, and an earlier copy may have committed through a larger node.
+A legal request that is too large for the node is Refused and not Invalid. Invalid is final, and an earlier copy may have committed through a larger node.
+One that is over the limits of every node must be Invalid, or its client would send it for ever. How can a node tell, if it cannot hold it?
+
+| Option | Verdict |
+|---|---|
+| By its declared length | That proves nothing: 8 MiB of data is 10.7 MiB in base64, and more with escapes. |
+| Decode it one event at a time | One event can be the whole request, and a JSON parser holds each string whole. |
+| **Add up its events' lengths as its bytes pass (`Scale`)** | Chosen. An HTTP body is not kept at all. Where it errs, the sum is too low. |
+
+gRPC gathers a message before we see it, and one of 31 MiB used up a small node's direct memory. Its limit now follows the heap.
 
 The other way is to watch the heap and shed when it is full. With the serial collector its live size is known only after
 a full collection, when it is too late, and the buffers above were not work that shedding would have freed.
