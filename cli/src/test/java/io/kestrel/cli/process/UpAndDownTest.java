@@ -48,6 +48,7 @@ class UpAndDownTest extends RealProcessTest {
     void downEndsANodeThatAScriptRestartedAndSparesAStrangerWithItsOldPid() throws IOException {
         inDir("up", "--detach", "--nodes", "1", "--base-port", "0").succeeded();
         ClusterFile.Node node = ClusterFile.readFrom(dir).orElseThrow().nodes().getFirst();
+        assertThat(node.command()).as("a first try takes little memory").doesNotContain("-XX:+AlwaysPreTouch");
         ProcessHandle first = ProcessHandle.of(node.pid()).orElseThrow();
         first.destroyForcibly();
         await("its end", () -> !first.isAlive());
