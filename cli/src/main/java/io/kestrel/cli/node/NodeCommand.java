@@ -4,6 +4,7 @@ import io.kestrel.cli.ExitCode;
 import io.kestrel.cli.PortCheck;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.node.KestrelNode;
 import io.kestrel.node.NodeConfig;
 import java.time.Duration;
@@ -61,6 +62,8 @@ public final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
+        SpareCores spareCores = SpareCores.startIfAsked();
+        HeapTouch.startIfAsked();
         NodeConfig config = adjust.apply(options.node());
         GatewayOptions doors = options.gateway();
         options.security.requireLockedOrLocal(options.grpc, options.http, options.peer);
@@ -87,7 +90,9 @@ public final class NodeCommand implements Runnable {
         // Only a signal or a fatal failure ends a node.
         var log = new StatusLog();
         while (true) {
-            log.note(node.store().status());
+            NodeStatus status = node.store().status();
+            log.note(status);
+            spareCores.note(status);
             LockSupport.parkNanos(STATUS_INTERVAL.toNanos());
         }
     }

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** One run of one scenario: its options, its report, its progress lines and its temporary folder. */
 public final class Run implements AutoCloseable {
-    private static final int PROGRESS_EVERY_SECONDS = 5;
+    private static final int PROGRESS_EVERY_SECONDS = Integer.getInteger("kestrel.bench.progress", 5);
     /** An event's tags, key, framing and index entries. */
     private static final int OVERHEAD_BYTES = 180;
 

@@ -73,7 +73,7 @@ public final class CatchUpScenario implements Scenario {
                 OnSale sale = OnSale.start(bed, absence.plan())) {
             sale.warmUp();
             Runnable awaitCalm = () -> sleepUntil(away.startsAt.minus(absence.calm()));
-            measure(run.report(), bed, sale, new Absentee(away.address, awaitCalm, () -> {}, () -> {}), absence);
+            measure(run, bed, sale, new Absentee(away.address, awaitCalm, () -> {}, () -> {}), absence);
         }
     }
 
@@ -109,12 +109,7 @@ public final class CatchUpScenario implements Scenario {
                 Runnable requireAlive = () -> {
                     if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
                 };
-                measure(
-                        run.report(),
-                        bed,
-                        sale,
-                        new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive),
-                        absence);
+                measure(run, bed, sale, new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive), absence);
             }
         }
     }
@@ -136,7 +131,8 @@ public final class CatchUpScenario implements Scenario {
         }
     }
 
-    private static void measure(Report report, TestBed bed, OnSale sale, Absentee away, Absence absence) {
+    private static void measure(Run run, TestBed bed, OnSale sale, Absentee away, Absence absence) {
+        Report report = run.report();
         Duration patience = absence.patience();
         var reached = new AtomicLong();
         Phase before;
@@ -160,6 +156,12 @@ public final class CatchUpScenario implements Scenario {
                             "The voter did not catch up in " + patience.toSeconds() + " s: " + doubter.status());
             });
             bed.timeline().mark("caught up");
+            run.say("Caught up %,d events in %.1f s. The p99 so far: %.1f ms before, %.1f during"
+                    .formatted(
+                            reached.get(),
+                            during.seconds(),
+                            before.bystanders().p99Ms(),
+                            during.bystanders().p99Ms()));
             if (!Pacer.await(() -> doubter.answered() > 0, patience))
                 bed.ledger().wrongAnswer("the returning voter is ready, but answers no read");
             report.figure("readsOfReturningNode", Map.of("right", doubter.answered(), "refused", doubter.refused()));

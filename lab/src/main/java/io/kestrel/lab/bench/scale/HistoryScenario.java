@@ -166,6 +166,11 @@ public final class HistoryScenario implements Scenario {
         long unanswered = outcomes.stream().mapToLong(Outcome::unanswered).sum();
         Figures.addLoad(report, largest.sale);
         report.figure("unanswered", unanswered)
+                .figure(
+                        "unansweredAfterKill",
+                        outcomes.stream()
+                                .mapToLong(one -> one.newLeader.unanswered())
+                                .sum())
                 .figure("events", largest.events)
                 .figure("slowdown", slowdown)
                 .figure("restartSeconds", restartSeconds)
