@@ -23,7 +23,7 @@ final class Deference {
     /** The leader is asked once a second. */
     private static final long STANDSTILL_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private static final long LONGEST_START_NANOS = Duration.ofSeconds(6).toNanos();
+    private static final long LONGEST_START_NANOS = Duration.ofSeconds(12).toNanos();
     private static final double LEAST_CORES = 0.5;
     /** Below the least pace at which a leader feeds it, or that pace would look like starvation. */
     private static final double LEAST_MULTIPLE_OF_GROWTH = 1.5;

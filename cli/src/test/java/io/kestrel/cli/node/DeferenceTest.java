@@ -58,7 +58,7 @@ class DeferenceTest {
     void itGivesWayAsItStartsButNotForLongWithoutWordFromALeader() {
         hasHeard = false;
 
-        assertThat(deferredTicks(5, 2, 0, 0)).isEqualTo(5 * TICKS_A_SECOND);
+        assertThat(deferredTicks(11, 2, 0, 0)).isEqualTo(11 * TICKS_A_SECOND);
         deferredTicks(1, 2, 0, 0);
         assertThat(deferredTicks(20, 2, 0, 0)).isZero();
     }

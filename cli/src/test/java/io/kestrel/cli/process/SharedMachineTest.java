@@ -33,6 +33,7 @@ class SharedMachineTest extends RealProcessTest {
                         "-Dkestrel.touchHeap=true",
                         "-XX:-UseSerialGC",
                         "-XX:+UseG1GC",
+                        "-Xshare:off",
                         "-Xms" + HEAP_MIB + "m",
                         "-Xmx" + HEAP_MIB + "m")));
         LocalNode node = cluster.leader();
