@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks the applied batches in order: from memory near the head, and by sequential reads further back. */
 public final class AppliedBatches {
+    private static final long FAR_EVENTS = 50_000;
+
     private final AppliedLog applied;
     private long through;
     private @Nullable BatchCursor onDisk;
@@ -20,9 +22,9 @@ public final class AppliedBatches {
         this.through = after;
     }
 
-    /** Whether the last batch came from the disk. */
-    boolean isOnDisk() {
-        return onDisk != null;
+    /** Whether the last batch came from the disk, or many more events are waiting. */
+    boolean isFarBehind() {
+        return onDisk != null || applied.head().position() - through > FAR_EVENTS;
     }
 
     /** Null when there is no next batch yet. After an exception the same batch is tried again. */

@@ -12,22 +12,23 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** While batches come from the disk, reads and spells the next few on another thread. That is nearly half of the work. */
+/** While the index is far behind, reads and spells the next few on another thread. That is nearly half of the work. */
 final class BatchesAhead {
+    /** Each hand-over wakes two threads, which on a busy machine can take milliseconds. */
     private static final long BYTES_AT_ONCE =
-            Math.min(512 << 10, Runtime.getRuntime().maxMemory() >> 10);
+            Math.min(4 << 20, Runtime.getRuntime().maxMemory() >> 10);
 
     private final Supplier<@Nullable Batch> source;
-    private final BooleanSupplier sourceIsOnDisk;
+    private final BooleanSupplier farBehind;
     private final Executor reader;
     private final Deque<PreparedBatch> ready = new ArrayDeque<>();
     /** While there is one, only its thread uses the source. */
     private @Nullable CompletableFuture<List<PreparedBatch>> coming;
 
     /** @param source gives null when there is no next batch yet, and after an exception tries the same one again */
-    BatchesAhead(Supplier<@Nullable Batch> source, BooleanSupplier sourceIsOnDisk, Executor reader) {
+    BatchesAhead(Supplier<@Nullable Batch> source, BooleanSupplier farBehind, Executor reader) {
         this.source = source;
-        this.sourceIsOnDisk = sourceIsOnDisk;
+        this.farBehind = farBehind;
         this.reader = reader;
     }
 
@@ -40,8 +41,7 @@ final class BatchesAhead {
         if (arrived != null) ready.addAll(arrived.join());
         if (ready.isEmpty() && source.get() instanceof Batch batch) ready.add(PreparedBatch.asItIs(batch));
         PreparedBatch next = ready.poll();
-        if (next != null && sourceIsOnDisk.getAsBoolean())
-            coming = CompletableFuture.supplyAsync(this::readSome, reader);
+        if (next != null && farBehind.getAsBoolean()) coming = CompletableFuture.supplyAsync(this::readSome, reader);
         return next;
     }
 

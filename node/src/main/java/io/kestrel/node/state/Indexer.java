@@ -151,7 +151,7 @@ public final class Indexer implements AutoCloseable {
                 return Loop.AGAIN;
             }
             var batches = new AppliedBatches(applied, end.position());
-            feed = new BatchesAhead(batches::next, batches::isOnDisk, reader);
+            feed = new BatchesAhead(batches::next, batches::isFarBehind, reader);
             indexed.publish(open.view());
         }
         if (open.damage() instanceof DamagedIndexException damage) throw damage;
