@@ -164,12 +164,10 @@ final class Leadership {
     private void leaveToAFitterVoter() {
         // With nobody fitter, this node stays: it can still answer reads.
         String successor = bestSuccessor();
-        if (successor == null || !handingOver.compareAndSet(false, true)) return;
-        LOG.warn(
-                "{} hands leadership to {}: {}",
-                context.id(),
-                successor,
-                context.self().diskTrouble());
+        // Null if the write that seemed stalled has returned meanwhile, as when a frozen process wakes.
+        String trouble = context.self().diskTrouble();
+        if (successor == null || trouble == null || !handingOver.compareAndSet(false, true)) return;
+        LOG.warn("{} hands leadership to {}: {}", context.id(), successor, trouble);
         CompletableFuture.supplyAsync(() -> handOverTo(successor), context.pool())
                 .completeOnTimeout(false, 2 * timeoutNanos, TimeUnit.NANOSECONDS)
                 .whenComplete((handedOver, _) -> {
