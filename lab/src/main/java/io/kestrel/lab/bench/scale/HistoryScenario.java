@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryScenario implements Scenario {
     private static final List<Long> FULL_SIZES = List.of(1_000_000L, 10_000_000L, 100_000_000L);
     private static final int PAST_DATA_BYTES = 16;
+    /** An event of the past takes 140 bytes in all, which is less than is allowed for another's overhead. */
+    private static final double PAST_SHARE_OF_OVERHEAD = 0.8;
+
     private static final Duration LENGTH = Duration.ofSeconds(30);
     /** The longest that a new view is read for, and how long a new leader counts as new. */
     private static final Duration EPISODE = Duration.ofSeconds(10);
@@ -82,7 +85,7 @@ public final class HistoryScenario implements Scenario {
                         .toList()
                 : sizes;
         double saleEvents = Mix.events(plan.rate(), plan.warmUp(), whole);
-        double events = wanted.getLast() + saleEvents;
+        double events = PAST_SHARE_OF_OVERHEAD * wanted.getLast() + saleEvents;
         run.requireDiskFor(events, (int) (saleEvents * plan.dataBytes() / events));
 
         // The driver's first crowd meets code that is not compiled yet. In the yardstick, that would flatter the long
