@@ -63,7 +63,7 @@ public final class NodeCommand implements Runnable {
     @Override
     public void run() {
         SpareCores spareCores = SpareCores.startIfAsked();
-        HeapTouch.startIfAsked();
+        HeapTouch.runIfAsked();
         NodeConfig config = adjust.apply(options.node());
         GatewayOptions doors = options.gateway();
         options.security.requireLockedOrLocal(options.grpc, options.http, options.peer);

@@ -1,7 +1,10 @@
 package io.kestrel.cli.process;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+
 import io.kestrel.lab.cluster.LocalNode;
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +31,7 @@ class SharedMachineTest extends RealProcessTest {
 
     @Test
     void anIdleNodeComesToHaveItsWholeHeapInMemory() {
+        assumeThat(Version.parse(System.getProperty("os.version"))).isGreaterThan(Version.parse("5.14"));
         start(options(1)
                 .customise(spec -> spec.plusJvmFlags(
                         "-Dkestrel.touchHeap=true",

@@ -15,8 +15,8 @@ public final class JvmFlags {
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
     /** In a virtual machine the first touch of a page can take milliseconds, so no request should be the first. */
     private static final String TOUCH_HEAP_FIRST = "-XX:+AlwaysPreTouch";
-    /** A node does the same by itself, without holding up its start. It cannot find the heap of ZGC. */
-    private static final String TOUCH_HEAP_MEANWHILE = "-Dkestrel.touchHeap=true";
+    /** A node does the same by itself, once it gives way to its neighbours. It cannot find the heap of ZGC. */
+    private static final String TOUCH_HEAP_ON_SPARE_CORES = "-Dkestrel.touchHeap=true";
 
     private JvmFlags() {}
 
@@ -43,7 +43,7 @@ public final class JvmFlags {
         flags.add("-XX:ParallelGCThreads=" + collectorThreads);
         flags.add("-XX:ConcGCThreads=" + Math.max(1, collectorThreads / 2));
         flags.addAll(withoutPauses());
-        flags.add(hasShenandoah() ? TOUCH_HEAP_MEANWHILE : TOUCH_HEAP_FIRST);
+        flags.add(nodes > 1 && hasShenandoah() ? TOUCH_HEAP_ON_SPARE_CORES : TOUCH_HEAP_FIRST);
         if (nodes > 1) flags.add("-Dkestrel.sharesCores=true");
         return List.copyOf(flags);
     }
@@ -87,7 +87,7 @@ public final class JvmFlags {
     /** A node's flags, for another program that is to run as a node does. */
     public static List<String> forLookalike(List<String> nodeFlags) {
         return nodeFlags.stream()
-                .map(flag -> flag.equals(TOUCH_HEAP_MEANWHILE) ? TOUCH_HEAP_FIRST : flag)
+                .map(flag -> flag.equals(TOUCH_HEAP_ON_SPARE_CORES) ? TOUCH_HEAP_FIRST : flag)
                 .toList();
     }
 
