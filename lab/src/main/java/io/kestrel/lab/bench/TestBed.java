@@ -53,7 +53,8 @@ public final class TestBed implements AutoCloseable {
         this.addresses = addresses;
         this.credentials = credentials;
         this.timeline = timeline;
-        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 3);
+        // With fewer, the crowd fills the servers' own loops, and its wait is mostly for the driver.
+        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
         processes = new ProcessUse(this::pids);
