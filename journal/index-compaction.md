@@ -26,6 +26,23 @@ Levelled was still working off the build during the questions. Once settled it h
 Every flush touches fans and seats all over the key space, so levelled compaction rewrites a whole level to take in a few
 small files. Nothing here is ever deleted, so that work wins back no space.
 
+## Its pace
+
+Long trials of `spread` failed at rates that a fresh cluster carried with ease. At 200,000 purchases a second the p99 was 10 to 50 ms for 90 s, and then
+225 to 1,450 for 25 s. The profile of those seconds showed the first merge, on three threads of each node at once, since all
+nodes flush the same parts at the same time: 6 cores in all. Appends then waited long enough to go stale, which cost the leader one more.
+
+There was a cap, of 96 MB a second, and it had never been reached. *We had guarded the disk, and merging is bound by the processor:* a key takes
+about 1.2 µs, and short posting lists come to about 10 MB a second on a core.
+
+| Option | |
+|---|---|
+| One thread for a merge | RocksDB's Java interface cannot change that while it runs, and a node that catches up needs several. |
+| The lowest priority | On full cores it would get nothing, and look-ups would get dearer just then. |
+| **A cap of about one core's worth, which doubles as files pile up** (`CompactionPace`) | The same run: 15 to 87 ms in the seconds sampled from 90 to 160 s. One run each. |
+
+The merge then takes twice as long, and look-ups ask more files meanwhile. A quiet node merges eight times as fast, and one that is far behind 32 times.
+
 ## The price
 
 A merge of the largest runs needs as much free disk again while it lasts. If there is none, flushes wait and questions

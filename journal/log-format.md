@@ -46,6 +46,11 @@ lengthening the tail. It also regulates itself: on a saturated disk writes grow,
 files prepared in the background were not built: they double the writes at every load, and an idle node would hold
 hundreds of megabytes. An idle node now holds 4 MiB of reserve and 256 KiB of zeros.
 
+In a virtual machine, a page that the cache has never used costs ten times as much, and in a long run that was half of the writer's processor time.
+We tried making the file longer and reading its empty end on another thread, so that the pages exist before the write
+(`paths/prepared-files/fresh-pages.c`). Writing and syncing 130 kB took 363 to 439 µs at the median instead of 611 to 757, and 577 to 741 at
+the p99 instead of 980 to 1,150, in three rounds each. That is 0.3 ms of a purchase's 7, for one more thread and files with holes, so it was left out.
+
 ## A torn write, or damage?
 
 Both are a bad checksum near the end. Calling damage a tear loses acknowledged data silently. Calling a tear damage
