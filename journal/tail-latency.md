@@ -64,6 +64,33 @@ We had tried napping before and thrown it away, because it saves no processor ti
 
 No gain: ZGC (the same), G1 and the parallel collector (a somewhat shorter tail, but the driver ran 5 to 10 ms late; one run each), io_uring in the client.
 
+## Many settings in one run
+
+Two runs of one build differ by more than most changes are worth. So a throwaway build read its settings from a file, and every 3 s we drew
+each one anew at random. The logarithm of each second's p99 was then fitted to the settings and to a slow trend, with the worst 6% clipped. Six
+full-size runs on a machine of their own gave 258 samples. They were stopped before their audit.
+
+| Setting | Buyers' p99 | Subscribers' | |
+|---|--:|--:|---|
+| The nodes' loops look every 1.2 or 2 ms, not 0.7 | −2%, 0% | −4%, −6% | Each figure is ±3. |
+| The clients' loops likewise | −1%, −7% | −2%, −9% | No gain in the two quietest runs |
+| Batches every 3 ms, not 2 | −2% | −1% | |
+| Fresh heads asked for every 1 ms, not 2 | +3% | +2% | |
+| Deliveries every 8 ms, not 4 | −5% | +11% | |
+| The pools look for disk waits every 20 ms, not 2 | −1% | −2% | |
+| **Flushes, merges, scrubbing and compiling at idle priority** | **−14%** | −6% | |
+
+So the timers are not where the tail is, and background work is. On a machine that was also compiling other things, longer timers
+had gained 20 to 28%, and we nearly adopted them on that evidence.
+
+Idle priority was not adopted. A starved thread holds up the JVM's safepoints, and only a privileged process can take its priority back. In one
+such run on a starved host, nothing committed for 5 s, most likely for want of a flush. A second experiment, at a quarter of the size, took
+it apart (236 samples, each ±7): idle priority gained 12% for the flush and nothing measurable for the others, and
+[spreading the flush out](overload.md) gained 13% with no priority at all. That was kept, as was [a pace for merges](index-compaction.md#its-pace).
+
+Three of the six runs gave the driver 15 event loops instead of 10, alternately. The crowd's worst second then had a p99 of 86, 99 and 35 ms, against 178, 111 and 113.
+The benchmark now has 16. That is a gain of the driver and not of the store: real application servers would each have cores of their own.
+
 ## Wrong guesses
 
 - **The serial step.** It has never been the limit. It now takes 1.5 to 3 µs an append, a third of that for SHA-256.
@@ -80,6 +107,6 @@ system call on a socket whose state is in another core's cache. On the leader th
 gRPC and Netty 30%, and everything of ours the rest. In the clients the kernel alone takes 21 µs an append. With 32 clients the same
 machine commits more than twice as much (`spread`).
 
-So the machine is two thirds full before the crowd comes, and the tail follows how full it is. What is left
+So the machine is two thirds full before the crowd comes, and the tail follows how full it is: six more busy threads double the p99. What is left
 to try: letting a client's calls wait a millisecond for company, a leaner HTTP/2 server (at most 2 µs a message), and
 `latest` answered with the event's type alone, which would spare two reads of the log for most seats.
