@@ -5,6 +5,7 @@ import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,7 @@ final class ClusterRoute extends Route {
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
     private final Throttle throttle;
+    private final SlowReads slowReads = new SlowReads(new SplittableRandom());
     private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
@@ -177,7 +179,13 @@ final class ClusterRoute extends Route {
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
-        if (loop.ticks() % ADJUST_EVERY_TICKS == reviewPhase) throttle.adjust(nowNanos);
+        if (loop.ticks() % ADJUST_EVERY_TICKS == reviewPhase) {
+            throttle.adjust(nowNanos);
+            if (slowReads.shouldLeave(
+                    throttle.queueNanos(Call.Kind.READ),
+                    throttle.queueNanos(Call.Kind.APPEND),
+                    members.readsAtLeader())) members.tryAnotherReader();
+        }
         if (reviewing) decider.expire(nowNanos);
     }
 

@@ -97,6 +97,23 @@ final class Members {
         return node.member && node.isResponsive() && !node.isShunned();
     }
 
+    boolean readsAtLeader() {
+        return replicaReader == null && reader != null && reader.equals(leader);
+    }
+
+    /** Its reads are slow, though they are answered. Any other node that serves well may have more room. */
+    void tryAnotherReader() {
+        Node slow = replicaReader != null ? replicaReader : reader;
+        if (slow == null) return;
+        List<Node> others = snapshot.stream()
+                .filter(node -> node.voter == slow.voter && !node.equals(slow) && servesWell(node))
+                .toList();
+        if (others.isEmpty()) return;
+        Node next = others.get(ThreadLocalRandom.current().nextInt(others.size()));
+        if (slow.voter) reader = next;
+        else replicaReader = next;
+    }
+
     void reconsiderReader() {
         reader = null;
     }

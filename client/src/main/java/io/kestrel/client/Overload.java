@@ -53,6 +53,11 @@ final class Overload {
         if (full != fullNow) full = fullNow;
     }
 
+    /** What piled up meanwhile says nothing about the cluster. */
+    void onOwnPause(int backlog, long nowNanos) {
+        restartWatch(backlog, nowNanos);
+    }
+
     void onOutage(long nowNanos) {
         inGrace = true;
         outageNanos = nowNanos;

@@ -39,11 +39,14 @@ final class Throttle {
     private final int[] inFlightOfKind = new int[KINDS];
     private final long[] unansweredSinceNanos = new long[KINDS];
 
+    private final long[] queueNanosOfKind = new long[KINDS];
+    private long adjustedAtNanos;
     private int limit = NO_LIMIT;
     private int inFlight;
     private int startedLately;
     private int calmIntervals;
     private boolean heldBackLately;
+    private boolean pausedLately;
     private long queueNanosLately;
 
     /** @param refuse gets the calls that have waited too long to be worth sending */
@@ -66,6 +69,11 @@ final class Throttle {
     /** How much longer than at their quickest the latest answers took. */
     long queueNanos() {
         return queueNanosLately;
+    }
+
+    /** The same for one kind of call in the last interval, or negative if none was answered. */
+    long queueNanos(Call.Kind kind) {
+        return queueNanosOfKind[kind.ordinal()];
     }
 
     /** Sends the call, now or in its turn, or refuses it later. */
@@ -132,9 +140,16 @@ final class Throttle {
     }
 
     private void watchForOverload(long nowNanos) {
+        // A client that was paused itself has heard nothing either, but that excuses the cluster for nothing.
+        boolean wasPaused = nowNanos - adjustedAtNanos >= OUTAGE_NANOS;
+        // If it is late every time, it is overloaded itself.
+        if (wasPaused && !pausedLately) overload.onOwnPause(inFlight + waiting.size(), nowNanos);
+        pausedLately = wasPaused;
+        adjustedAtNanos = nowNanos;
         boolean outage = false;
         for (int kind = 0; kind < KINDS; kind++) {
-            if (inFlightOfKind[kind] == 0 || answersLately[kind] > 0) unansweredSinceNanos[kind] = nowNanos;
+            if (wasPaused || inFlightOfKind[kind] == 0 || answersLately[kind] > 0)
+                unansweredSinceNanos[kind] = nowNanos;
             outage |= nowNanos - unansweredSinceNanos[kind] >= OUTAGE_NANOS + 2 * queueNanosLately;
         }
         if (outage) overload.onOutage(nowNanos);
@@ -150,8 +165,10 @@ final class Throttle {
     private long takeQueueNanos() {
         long longest = -1;
         for (int kind = 0; kind < KINDS; kind++) {
+            queueNanosOfKind[kind] = -1;
             if (answersLately[kind] == 0) continue;
-            longest = Math.max(longest, nanosLately[kind] / answersLately[kind] - quickestEver[kind]);
+            queueNanosOfKind[kind] = nanosLately[kind] / answersLately[kind] - quickestEver[kind];
+            longest = Math.max(longest, queueNanosOfKind[kind]);
             nanosLately[kind] = 0;
             answersLately[kind] = 0;
             // If it is slow even with this few in flight, the node may be further away than the last one was.

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     final AtomicLong eventsStreamed = new AtomicLong();
 
     volatile boolean voter = true;
+    volatile int readMillis;
 
     /** It hands over, and says to whom. */
     volatile @Nullable FakeNode heir;
@@ -151,6 +153,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
             if (answers != null && request.hasGroup()) reply.setGroup(ToWire.groupResult(answers));
         } else if (request.hasRead()) {
             reads.incrementAndGet();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(readMillis));
             Read read = FromWire.read(request.getRead());
             long head = headFor(read.consistency());
             if (head < 0) return;

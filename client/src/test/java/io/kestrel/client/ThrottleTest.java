@@ -107,6 +107,15 @@ class ThrottleTest {
     }
 
     @Test
+    void aPauseOfTheClientItselfExcusesNoOverload() {
+        congest();
+        offer(1);
+        pass(2_000);
+
+        assertThat(run(3 * CAPACITY, 30)).isPositive();
+    }
+
+    @Test
     void refusalsEndWithTheOverloadThoughItsBacklogIsStillThere() {
         congest();
         run(2 * CAPACITY, 22);
