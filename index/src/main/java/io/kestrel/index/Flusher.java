@@ -112,21 +112,31 @@ final class Flusher {
         return save(() -> {
             FrozenPart frozen = memory.nextToFlush(Duration.ZERO);
             if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
+            FlushPace spread = paceFor(frozen.part());
             if (!ingestInDoubt || reopen(frozen) != frozen.head().position()) {
-                List<String> written = writer.write(frozen, random, memory.partsToFlush() > 1);
+                List<String> written = writer.write(frozen, random, memory.partsToFlush() > 1, spread);
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
             // This read may fail and be retried, so it comes before the stubs, which must count each part once.
             KeyHorizon horizon = horizonAfter(frozen.part());
             // A node that is far behind has no readers, and no time to prepare for them.
-            files.stubs.update(frozen, files.seenTerms, memory.partsToFlush() == 1);
+            files.stubs.update(frozen, files.seenTerms, memory.partsToFlush() == 1, spread);
             files.seenTerms.addAll(frozen.part().terms);
             memory.flushed(horizon);
             if (frozen.part().usedBytes() >= fullPartBytes) pace.onFullPart(System.nanoTime());
             ingestInDoubt = false;
             return true;
         });
+    }
+
+    private FlushPace paceFor(MemoryPart part) {
+        // This thread does these between flushes, so it cannot spend that time on rests.
+        boolean hasOtherWork =
+                files.seenTerms.isLoading() || sweeper.isDue(memory.layers().flushedThrough());
+        return new FlushPace(
+                2L * part.terms.size() + part.keys.size(),
+                () -> hasOtherWork || stopping || settling || memory.partsToFlush() > 1 ? 1 : memory.activeFull());
     }
 
     private void sweepIfDue() {

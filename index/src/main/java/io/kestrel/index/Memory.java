@@ -39,6 +39,7 @@ final class Memory {
 
     private volatile ChainHead head;
     private volatile Layers layers;
+    private volatile double activeFull;
     private volatile boolean closed;
 
     Memory(IndexOptions options, ChainHead flushed, TypeCodes typeCodes, KeyHorizon horizon, Runnable requireSound) {
@@ -83,7 +84,8 @@ final class Memory {
             if (prepared.names.isEmpty()) addNames(BatchNames.spell(batch, scratch, this::addNames));
             else prepared.names.forEach(this::addNames);
             head = batch.head();
-            if (active.usedBytes() >= options.partBytes()) freeze();
+            activeFull = (double) active.usedBytes() / options.partBytes();
+            if (activeFull >= 1) freeze();
         } finally {
             lock.unlock();
         }
@@ -105,6 +107,11 @@ final class Memory {
         return partsToFlush() < MAX_UNFLUSHED_PARTS;
     }
 
+    /** How full the part that is being written is, from 0 to 1. It may be a little out of date. */
+    double activeFull() {
+        return activeFull;
+    }
+
     /** How many frozen parts are not in the files. */
     int partsToFlush() {
         Layers now = layers;
@@ -119,6 +126,7 @@ final class Memory {
         if (isActiveEmpty()) return;
         unflushed.add(new FrozenPart(active, head, typeCodes.assigned()));
         active = closed ? new MemoryPart(head.position()) : active.successor(head.position());
+        activeFull = 0;
         layers = layers.withNewPart(active);
         dropFlushedParts();
         changed.signalAll();

@@ -53,7 +53,8 @@ final class PartWriter implements AutoCloseable {
      * @param hurry whether other parts are waiting for this one
      * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
      */
-    List<String> write(FrozenPart frozen, RandomGenerator random, boolean hurry) throws RocksDBException {
+    List<String> write(FrozenPart frozen, RandomGenerator random, boolean hurry, FlushPace pace)
+            throws RocksDBException {
         MemoryPart part = frozen.part();
         database.discardNewFiles();
         // Unhurried, a flush takes one core for a few seconds. On several at once it showed in every buyer's wait.
@@ -61,11 +62,11 @@ final class PartWriter implements AutoCloseable {
         var sealings = startSealing(part, random, hurry ? READERS_PER_THREAD * threads : 1, executor);
         List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
         try {
-            if (hasKeysApart(part)) tasks.add(start(() -> writeKeysApart(part), executor));
+            if (hasKeysApart(part)) tasks.add(start(() -> writeKeysApart(part, pace), executor));
             int[] order = part.terms.sorted();
             Sealing sealing = Sealing.empty();
             for (var share : sealings) sealing.addAll(result(share));
-            var postings = new PostingFiles(frozen, order, sealing, typeCodes);
+            var postings = new PostingFiles(frozen, order, sealing, typeCodes, pace);
             int slices = hurry ? Math.clamp(1 + part.terms.size() / termsPerSlice, 1, threads) : 1;
             for (int slice = 1; slice < slices; slice++) {
                 int number = slice;
@@ -95,7 +96,7 @@ final class PartWriter implements AutoCloseable {
             throws RocksDBException {
         try (var file = database.newPostingsFile("postings-" + slice + ".sst")) {
             postings.write(slice, slices, file);
-            if (slice == slices - 1 && !hasKeysApart(part)) writeKeys(part, file, file);
+            if (slice == slices - 1 && !hasKeysApart(part)) writeKeys(part, file, file, postings.pace);
             List<String> written = new ArrayList<>();
             file.finish(written);
             return written;
@@ -107,10 +108,10 @@ final class PartWriter implements AutoCloseable {
     }
 
     /** Time-ordered keys get a file of their own, which spares them compaction. */
-    private List<String> writeKeysApart(MemoryPart part) throws RocksDBException {
+    private List<String> writeKeysApart(MemoryPart part, FlushPace pace) throws RocksDBException {
         try (var other = database.newFile("keys.sst");
                 var timed = database.newFile("timed-keys.sst")) {
-            writeKeys(part, other, timed);
+            writeKeys(part, other, timed, pace);
             List<String> written = new ArrayList<>();
             other.finish(written);
             timed.finish(written);
@@ -118,9 +119,11 @@ final class PartWriter implements AutoCloseable {
         }
     }
 
-    private static void writeKeys(MemoryPart part, SortedFile other, SortedFile timed) throws RocksDBException {
+    private static void writeKeys(MemoryPart part, SortedFile other, SortedFile timed, FlushPace pace)
+            throws RocksDBException {
         var out = new Varints.Writer();
         for (int number : part.keys.sorted()) {
+            pace.step(1);
             byte[] name = part.keys.name(number);
             KeyRange range = Objects.requireNonNull(part.keyRange(number));
             (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(range, out));

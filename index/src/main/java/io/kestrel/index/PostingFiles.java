@@ -10,11 +10,13 @@ final class PostingFiles {
     private final int[] order;
     private final Sealing sealing;
     private final TypeCodes typeCodes;
+    final FlushPace pace;
     /** Keeps the compiler from removing the touches. */
     @SuppressWarnings("unused")
     private long touched;
 
-    PostingFiles(FrozenPart frozen, int[] order, Sealing sealing, TypeCodes typeCodes) {
+    PostingFiles(FrozenPart frozen, int[] order, Sealing sealing, TypeCodes typeCodes, FlushPace pace) {
+        this.pace = pace;
         this.frozen = frozen;
         this.order = order;
         this.sealing = sealing;
@@ -41,6 +43,7 @@ final class PostingFiles {
         long sum = 0;
         for (int i = from; i < to; i++) {
             if ((i - from) % GROUP == 0) sum += part.touchTerms(order, i, Math.min(to, i + GROUP));
+            pace.step(1);
             byte[] term = part.terms.name(order[i]);
             byte[] tail = sealing.tails().get(order[i]);
             if (tail != null) file.put(term, tail);

@@ -55,7 +55,7 @@ final class Stubs {
      *
      * @param startsStubs whether terms that are new get one
      */
-    void update(FrozenPart frozen, SeenTerms seen, boolean startsStubs) {
+    void update(FrozenPart frozen, SeenTerms seen, boolean startsStubs, FlushPace pace) {
         updatingThrough = frozen.head().position();
         if (startsStubs) used = true;
         if (!used) return;
@@ -64,6 +64,7 @@ final class Stubs {
         Name[] group = new Name[GROUP];
         for (int first = 0; first < part.terms.size(); first += GROUP) {
             int count = Math.min(GROUP, part.terms.size() - first);
+            pace.step(count);
             for (int i = 0; i < count; i++) group[i] = new Name(part.terms.name(first + i));
             long sum = 0;
             for (int i = 0; i < count; i++) sum += buckets.touch(group[i]) + seen.touch(group[i]);

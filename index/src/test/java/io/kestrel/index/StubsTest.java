@@ -22,7 +22,7 @@ class StubsTest {
                 new Tail(FAN, PostingBlock.EMPTY.shortened(partWithFanAt(0, 7).run(0, 10), 2), 10, false);
         var flushed = new FrozenPart(partWithFanAt(10, 15), new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1);
 
-        stubs.update(flushed, new SeenTerms(64, 10), true);
+        stubs.update(flushed, new SeenTerms(64, 10), true, new FlushPace(1, () -> 1));
         stubs.offer(tail);
 
         assertThat(stubs.get(FAN, 20)).isNull();
