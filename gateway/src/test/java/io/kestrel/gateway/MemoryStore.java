@@ -23,6 +23,7 @@ import io.kestrel.model.Verification;
 import io.kestrel.node.Administration;
 import io.kestrel.node.Caller;
 import io.kestrel.node.EventStore;
+import io.kestrel.node.Presence;
 import io.kestrel.node.Snapshot;
 import io.kestrel.node.Subscription;
 import java.time.Duration;
@@ -149,6 +150,11 @@ final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
         return snapshot(Consistency.atLeast(after), caller).thenApply(_ -> new Cursor(query, after));
+    }
+
+    @Override
+    public Presence presence() {
+        return new Presence(SELF.id(), ready, leader.equals(SELF), 3);
     }
 
     @Override

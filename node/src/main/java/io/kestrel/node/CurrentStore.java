@@ -49,6 +49,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
+    public Presence presence() {
+        return current.get().presence();
+    }
+
+    @Override
     public @Nullable UUID history() {
         return current.get().history();
     }

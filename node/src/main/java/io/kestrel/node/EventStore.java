@@ -42,6 +42,12 @@ public interface EventStore {
 
     NodeStatus status();
 
+    /**
+     * Cheap enough to ask for every ping. Pings come in a rush after a failover, and the compiler would take seconds to
+     * build all of {@link #status} into the path of every request.
+     */
+    Presence presence();
+
     /** Cheap enough to ask for every request. Null until the cluster is founded. */
     @Nullable
     UUID history();

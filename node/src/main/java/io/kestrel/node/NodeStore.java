@@ -60,6 +60,11 @@ record NodeStore(
     }
 
     @Override
+    public Presence presence() {
+        return report.presence();
+    }
+
+    @Override
     public @Nullable UUID history() {
         return consensus.history();
     }

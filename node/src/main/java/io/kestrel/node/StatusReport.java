@@ -45,6 +45,11 @@ record StatusReport(
                 details(progress));
     }
 
+    Presence presence() {
+        return new Presence(
+                id, state.readiness().isReady(), consensus.role() == NodeStatus.Role.LEADER, consensus.term());
+    }
+
     private @Nullable String waitingFor(boolean ready) {
         if (consensus.waitingFor() instanceof String reason) return reason;
         if (healing.waitingFor() instanceof String reason) return reason;

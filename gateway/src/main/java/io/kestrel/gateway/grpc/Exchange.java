@@ -9,7 +9,6 @@ import io.kestrel.gateway.access.Pass;
 import io.kestrel.gateway.door.Client;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Caller;
 import io.kestrel.node.work.Unavailable;
@@ -30,7 +29,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +56,6 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     private final Desk desk;
     private final Client client;
     private final Pass pass = TokenCheck.permit().pass();
-    private final Supplier<NodeStatus> status;
     private final Outbox outbox;
     private final Backlog backlog;
     private final Rota rota;
@@ -78,13 +75,12 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     private boolean closed;
 
-    Exchange(ServerCall<byte[], Encoded> call, EventExecutor loop, Desk desk, Supplier<NodeStatus> status) {
+    Exchange(ServerCall<byte[], Encoded> call, EventExecutor loop, Desk desk) {
         this.call = call;
         this.loop = loop;
         this.desk = desk;
         this.client = GrpcDoor.clientOf(call);
-        this.status = status;
-        this.outbox = new Outbox(call, desk.store(), status.get().node(), client.bytes());
+        this.outbox = new Outbox(call, desk.store(), desk.store().presence().node(), client.bytes());
         this.backlog = new Backlog(client.backlog());
         this.rota = Rota.of(loop);
     }
@@ -111,7 +107,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
             Envelope opened = new Envelope(message);
             if (!opened.history().isEmpty()) pinned = FromWire.uuid("history", opened.history());
             if (opened.hasNext()) backlog.add(opened, message.length, pinned, System.nanoTime());
-            else outbox.addPong(status.get());
+            else outbox.addPong(desk.store().presence());
         } catch (InvalidRequestException | UnavailableException e) {
             ending = GrpcDoor.toStatus(e);
         }

@@ -6,23 +6,22 @@ import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.kestrel.gateway.door.Call;
 import io.kestrel.gateway.door.Desk;
-import io.kestrel.model.NodeStatus;
+import io.kestrel.node.EventStore;
 import java.time.Duration;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** {@code grpc.health.v1.Health}, for load balancers: a node is serving while it is ready, whatever service is named. */
 final class HealthService {
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
 
-    private final Supplier<NodeStatus> status;
+    private final EventStore store;
 
-    private HealthService(Supplier<NodeStatus> status) {
-        this.status = status;
+    private HealthService(EventStore store) {
+        this.store = store;
     }
 
     static ServerServiceDefinition bind(Desk desk) {
-        var health = new HealthService(new RecentStatus(desk.store()));
+        var health = new HealthService(desk.store());
         return new Service(HealthGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
                 .unary(HealthGrpc.getCheckMethod(), (_, _) -> health.now())
                 .streaming(HealthGrpc.getWatchMethod(), (_, call, out) -> health.watch(call, out))
@@ -31,7 +30,7 @@ final class HealthService {
 
     private HealthCheckResponse now() {
         return HealthCheckResponse.newBuilder()
-                .setStatus(status.get().ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING)
+                .setStatus(store.presence().ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING)
                 .build();
     }
 

@@ -4,8 +4,8 @@ import io.grpc.ServerCall;
 import io.kestrel.gateway.door.Budget;
 import io.kestrel.gateway.door.Desk;
 import io.kestrel.model.Member;
-import io.kestrel.model.NodeStatus;
 import io.kestrel.node.EventStore;
+import io.kestrel.node.Presence;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.RepliesMessage;
@@ -66,13 +66,13 @@ final class Outbox {
         message().add(reply);
     }
 
-    void addPong(NodeStatus status) {
+    void addPong(Presence presence) {
         flush();
         toldHistory = false;
         var pong = Wire.Pong.newBuilder()
-                .setReady(status.ready())
-                .setIsLeader(status.role() == NodeStatus.Role.LEADER)
-                .setTerm(status.term());
+                .setReady(presence.ready())
+                .setIsLeader(presence.leads())
+                .setTerm(presence.term());
         message().add(Wire.Replies.newBuilder().setPong(pong).build());
     }
 

@@ -32,11 +32,8 @@ final class StoreService {
     private StoreService() {}
 
     static ServerServiceDefinition bind(Desk desk, Transport transport) {
-        var status = new RecentStatus(desk.store());
         return new Service(StoreGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
-                .raw(
-                        EXCHANGE,
-                        (call, headers) -> new Exchange(call, transport.currentLoop(), desk, status).open(headers))
+                .raw(EXCHANGE, (call, headers) -> new Exchange(call, transport.currentLoop(), desk).open(headers))
                 .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))
                 .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
