@@ -10,6 +10,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 - [turns](turns.md): how the losers on a hot tag take turns
 - [overload](overload.md): what happens when more is asked than can be done
 - [tail-latency](tail-latency.md): where the slowest appends spent their time
+- [gains](gains.md): ten steps timed against their parents, and which of them show
 - [warm-up](warm-up.md): why the first hot show is slow, and why the answer is to rehearse
 - [first-version](first-version.md): the first version that sold tickets, against which later ones are measured
 

@@ -7,7 +7,7 @@
 milliseconds, which is **still above the target**; [performance](../docs/performance.md) has the figures.
 
 Unless it says otherwise, each figure below is a single run, often on a machine that had other work. They chose the next step.
-They are too noisy to credit a single change with a number.
+They are too noisy to credit a single change with a number. [Gains](gains.md) times ten of them against their parents, on a smaller machine.
 
 ## First, the collapse
 
