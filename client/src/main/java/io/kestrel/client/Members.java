@@ -98,20 +98,21 @@ final class Members {
     }
 
     boolean readsAtLeader() {
-        return replicaReader == null && reader != null && reader.equals(leader);
+        return reader != null && reader.equals(leader);
     }
 
-    /** Its reads are slow, though they are answered. Any other node that serves well may have more room. */
+    /** Reads are slow, though they are answered. They may be at either of the two, so both change. */
     void tryAnotherReader() {
-        Node slow = replicaReader != null ? replicaReader : reader;
-        if (slow == null) return;
+        if (reader != null) reader = insteadOf(reader);
+        if (replicaReader != null) replicaReader = insteadOf(replicaReader);
+    }
+
+    /** Any other of its kind that serves well, or else the same one. */
+    private Node insteadOf(Node slow) {
         List<Node> others = snapshot.stream()
                 .filter(node -> node.voter == slow.voter && !node.equals(slow) && servesWell(node))
                 .toList();
-        if (others.isEmpty()) return;
-        Node next = others.get(ThreadLocalRandom.current().nextInt(others.size()));
-        if (slow.voter) reader = next;
-        else replicaReader = next;
+        return others.isEmpty() ? slow : others.get(ThreadLocalRandom.current().nextInt(others.size()));
     }
 
     void reconsiderReader() {
