@@ -4,8 +4,9 @@
 election, and be back to normal 2 s after the load eases. The same should hold if the leader dies in mid-rush, and with clients
 that are not ours. Yet a burst that it can absorb within a second or so should cost nobody an answer.
 
-**Where it stands.** With cores of its own a healthy cluster keeps 83 to 93% of its peak, with our client or without. No run had an
-election that the kill did not cause. **The aim is still not met reliably**: the share after a kill is usually missed, and recovery often takes over 2 s.
+**Where it stands.** With cores of its own a healthy cluster keeps 80 to 108% of its peak, and with our client is normal within a second. A kill starts no
+storm: the rate is low for about five seconds, while the new leader compiles. **That usually misses the share after a kill** (53 to 93% in
+the latest runs). Clients that are not ours recover more slowly, and [unary calls](#unary-calls) are not protected.
 
 ## What made it collapse
 
@@ -90,10 +91,68 @@ between, two met every target, but against a calm p99 of over 500 ms, and the wo
 - A high calm p99 makes recovery easy. On shared cores the index's flushes took 7 to 24% of the nodes' time in any 10 s, and the
   compilers 7 to 35%. For seconds at a time they leave less than half of the peak, which is measured over only 5 s.
 
-**What remains.** After a kill two nodes do the work of three, and the new leader's code is cold. In the worst run it also refused
-40,000 appends a second for 9 s, which is just the trickle of retries that 400 clients allow themselves. Whether its index lagged or
-those appends had grown stale enough to need the disk was not established. Flushes do not yield to requests. The fall to under
-30,000 a second after a partition, on separate machines, was not run again; slow accepting is the likeliest cause.
+The fall to under 30,000 a second after a partition, on separate machines, was not run again; slow accepting is the likeliest cause.
+
+## After a kill
+
+We sampled each node's counters and threads once a second. In the worse of two runs on own cores:
+
+| Second after the kill | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Thousands committed (137 before) | 25 | 65 | 47 | 56 | 91 | 117 | 83 | 125 | 99 | 88 |
+| The leader's compilers, of 3 cores | 1.15 | 0.97 | 1.32 | 1.01 | 0.74 | 0.16 | 0.35 | 0.14 | under 0.12 | 0.33 |
+
+| Suspect | Finding |
+|---|---|
+| Appends go stale among retries, and need the disk | Wrong. The leader refused under 1,000 a second, repeats ended within 2 s, and the pool that reads the disk was never among the busy threads. |
+| The index lags | Wrong. It was at most 4,000 events behind. |
+| Two nodes do the work of three | On own cores the survivors' peak was 76% of the three's, so 80% was out of reach. On shared cores they inherit the dead one's, and it is about 100%. |
+| Cold code | **The main cause.** The two survivors compile for 5 to 12 s of processor time in those 10 s. |
+| Flushes | They cut commits by a third, for 3 s in every 7. So a 5 s peak, and each share, depended on where they fell. |
+
+| Attack | Result | Kept |
+|---|---|---|
+| A ping no longer assembles the whole status (`Presence`) | Pings come in a rush after a failover, and the compiler built the status report into four callers on the path of every request, at 1 to 2.7 s each. Compiling took 6.5 to 9.8 s in eight runs, against 5.3 to 11.5 in seven: not clear of the noise. | Yes |
+| One append in 256 goes by way of a follower, to keep its code warm | 7.5 to 12.5 s of compiling in eight runs: no gain. One in 32 did no better. | No |
+| No uncommon traps | 6.7 s of compiling, and the lowest rate before the kill; one run | No |
+| A flush is spread over the time that the next part takes to fill (`FlushPace`) | It takes 0.2 to 0.5 cores nearly all the time. On shared cores the rate swung by about 0.23 of its mean from second to second, against 0.36. On own cores, in one run each, it did not differ. No gain in the mean showed. | Yes |
+| Reads leave a node where they queue (`SlowReads`) | The new leader's share of the reads fell to about 5% within 5 s, from 10 to 30%. No gain in the share showed. | Yes |
+
+A flush takes no rests while a sweep is due or the filter of tags is loading, since the same thread does those.
+
+One more cause was in the client. When the driver's collector paused it, it took the silence for an outage, which excuses any backlog for 6 s. That is the
+likely reason for a recovery of 7.5 s. A client now knows its own pauses. Later runs gave the driver a larger heap, so only a test shows this.
+
+Every finished run of this work follows, with `--warm-up 45` except in the first shared row. The machines' speed varied by a factor of two, so **they do not show that the share improved.**
+
+| Cores | Build | Peak /s | First rush | Share of peak | Recovery, s | Survivors' peak | Share after kill | Recovery, s | Not sent |
+|---|---|---|---|---|---|---|---|---|---|
+| Own | before, profiled | 131,696 | 2.7× | 0.80 | 0.25 | | 0.91 | 0.5 | 0 |
+| Own | flushes and reads | 146,140 | 3.0× | 1.03 | 0.25 | 110,476 | **0.53** | **5.5** | **59,832** |
+| Shared | before, driver paused | 81,819 | 2.4× | **0.71** | **7.5** | | **0.65** | 0.25 | 0 |
+| Shared | neither | 115,285 | 1.8× | **0.69** | 0.5 | 111,642 | 0.85 | 0.75 | 0 |
+| Shared | neither | 85,828 | 3.0× | 0.95 | 0.5 | 87,644 | **0.78** | 0.5 | 0 |
+| Shared | flushes and reads | 75,177 | 3.0× | 1.04 | 0.25 | 108,766 | **0.67** | 0.25 | 0 |
+| Shared | flushes and reads | 84,869 | 2.7× | 0.81 | 0.5 | 88,184 | **0.72** | **3.25** | 0 |
+| Shared | all three | 95,959 | 2.8× | 0.82 | 0.5 | 113,903 | **0.79** | 0.5 | **180,136** |
+| Shared | all three | 111,182 | 2.3× | **0.73** | 0.5 | 99,604 | **0.64** | 1.25 | 0 |
+| Shared | all three | 107,226 | 2.0× | **0.72** | 0.5 | 111,729 | 0.93 | 0.25 | 0 |
+| Shared | all three, bare | 112,600 | 2.3× | **0.49** | **4.5** | 100,774 | **0.64** | 2 | **130,863** |
+
+Two more are left out. In one the driver had a single thread, which could not keep up (0.63 and 0.37). In the other a mistake in the
+benchmark left the load running during the audit, which therefore failed. The comparisons of compiling include runs that were stopped before their audit.
+
+**When every node starts again** the cause is the same. Three voters and the fault run's load shared 8 cores, at 40,000 a second, and all were killed and
+their cache dropped. The rate took about 50 s to return. The compilers had two to three cores for 40 s, and look-ups took no more than they did once warm. That log
+had only 2 million appends. On a long one the filter of tags, which loads at most 200,000 a second, will matter too.
+
+## Unary calls
+
+A node on one core committed 30,000 unary appends a second. Offered three times that for 10 s, it went on at that rate and refused none. The queue stood in the sockets
+and in the clients, waits reached their deadline of 10 s, and then **almost nothing was answered in time for the 6 s that we went on watching.**
+
+We did not add shedding. The cheapest possible answer, to a method that does not exist, ran at about 115,000 a second where appends ran at 36,000. So at three times the peak,
+refusing the excess would leave a tenth of the peak at best. It would help against a mild excess, but a call's wait in a socket cannot be seen. A client that may overload a cluster should use `Exchange`, or limit its calls in flight.
 
 ## One client against the others
 
@@ -105,6 +164,21 @@ their rate held. They were slowed, though: the disk and the serial step are shar
 | 50,000 small appends in flight, two runs | 200,000 and 260,000 a second | 8 and 64; 7 and 43 |
 | Six appends of 8 MB in flight | 190 MB a second | 111 and 284 |
 | Six of 10,000 events | 960,000 events a second | 17 and 166 |
+
+Since then large appends wait in a `SlowLane` while there are small ones: about a batch's worth is under way at once, and for half of the time. They also
+cannot take the last of the room for waiting appends. On a later build and another machine, bystanders had a median of 2.2 ms and a p99 of 3.5 ms at rest:
+
+| Greedy | Before: MB/s | Median, p99 | Two runs after: MB/s | Median, p99 |
+|---|---|---|---|---|
+| Six connections, 8 MB each | 220 | 60, 1,508, and **3,551 not committed** | 90 and 82 | 5.5, 45 and 6.1, 47; all committed |
+| One, six of 8 MB | 75 | 3 to 4, 44 to 86 | 70 to 74 | 3 to 5, 42 to 83 |
+| One, 200 of 200 KB | 79 | 3.8, 8 | 82 | 3.2, 6 |
+| One, six of 10,000 events | 57 | 5.0, 31 | 53 and 58 | 6.2, 36 and 4.8, 24 |
+| One, six of 8 MB, with no bystanders | 280 | | 244 and 234 | |
+
+The median of 111 ms did not come back with one connection, even before the change: this time a connection got only 80 MB a second into a busy node, and we did not find out why.
+The p99 that is left is about the time that one such append takes. It is one entry of the log, so nothing can pass it there. A limit on each client's bytes was the other option.
+It would not have stopped six clients, and would slow an honest one that is far away.
 
 Costly queries had four ways to take a thread that others need (`ExpensiveQueryTest`, `SequencerTest`):
 
