@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
@@ -18,17 +19,23 @@ final class PageCache {
 
     /** Linked on first use. */
     private static final class Libc {
-        static final MethodHandle OPEN = Linux.link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+        static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
         static final MethodHandle ADVISE =
-                Linux.link("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-        static final MethodHandle CLOSE = Linux.link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+                link("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+        private static MethodHandle link(String name, FunctionDescriptor signature) {
+            Linker linker = Linker.nativeLinker();
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        }
     }
 
     private PageCache() {}
 
     /** Frees the file's pages that are on the disk already. */
     static void forget(Path file) {
-        if (!file.getFileSystem().equals(FileSystems.getDefault()) || !Linux.isHere()) return;
+        if (!file.getFileSystem().equals(FileSystems.getDefault()) || !"Linux".equals(System.getProperty("os.name")))
+            return;
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY_CLOSE_ON_EXEC);
             if (descriptor < 0) return;

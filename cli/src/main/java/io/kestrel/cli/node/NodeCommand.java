@@ -4,7 +4,6 @@ import io.kestrel.cli.ExitCode;
 import io.kestrel.cli.PortCheck;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
-import io.kestrel.model.NodeStatus;
 import io.kestrel.node.KestrelNode;
 import io.kestrel.node.NodeConfig;
 import java.time.Duration;
@@ -62,8 +61,6 @@ public final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
-        SpareCores spareCores = SpareCores.startIfAsked();
-        HeapTouch.runIfAsked();
         NodeConfig config = adjust.apply(options.node());
         GatewayOptions doors = options.gateway();
         options.security.requireLockedOrLocal(options.grpc, options.http, options.peer);
@@ -90,9 +87,7 @@ public final class NodeCommand implements Runnable {
         // Only a signal or a fatal failure ends a node.
         var log = new StatusLog();
         while (true) {
-            NodeStatus status = node.store().status();
-            log.note(status);
-            spareCores.note(status);
+            log.note(node.store().status());
             LockSupport.parkNanos(STATUS_INTERVAL.toNanos());
         }
     }

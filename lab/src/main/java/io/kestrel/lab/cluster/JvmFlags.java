@@ -13,10 +13,6 @@ import java.util.List;
 public final class JvmFlags {
     private static final long MIB = 1 << 20;
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
-    /** In a virtual machine the first touch of a page can take milliseconds, so no request should be the first. */
-    private static final String TOUCH_HEAP_FIRST = "-XX:+AlwaysPreTouch";
-    /** A node does the same by itself, once it gives way to its neighbours. It cannot find the heap of ZGC. */
-    private static final String TOUCH_HEAP_ON_SPARE_CORES = "-Dkestrel.touchHeap=true";
 
     private JvmFlags() {}
 
@@ -43,8 +39,6 @@ public final class JvmFlags {
         flags.add("-XX:ParallelGCThreads=" + collectorThreads);
         flags.add("-XX:ConcGCThreads=" + Math.max(1, collectorThreads / 2));
         flags.addAll(withoutPauses());
-        flags.add(nodes > 1 && hasShenandoah() ? TOUCH_HEAP_ON_SPARE_CORES : TOUCH_HEAP_FIRST);
-        if (nodes > 1) flags.add("-Dkestrel.sharesCores=true");
         return List.copyOf(flags);
     }
 
@@ -80,15 +74,7 @@ public final class JvmFlags {
         long heapMib = Math.clamp(memoryMib() / 6, 256, 12_288);
         flags.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
         flags.addAll(withoutPauses());
-        flags.add(TOUCH_HEAP_FIRST);
         return List.copyOf(flags);
-    }
-
-    /** A node's flags, for another program that is to run as a node does. */
-    public static List<String> forLookalike(List<String> nodeFlags) {
-        return nodeFlags.stream()
-                .map(flag -> flag.equals(TOUCH_HEAP_ON_SPARE_CORES) ? TOUCH_HEAP_FIRST : flag)
-                .toList();
     }
 
     /** For a node under light load that should start quickly and leave the cores to others, as in tests. */
@@ -131,6 +117,8 @@ public final class JvmFlags {
         // A change in the traffic can set every compiler thread going at once, just when the cores are needed.
         flags.add("-XX:CICompilerCount=3");
         flags.add("-Dio.netty.leakDetection.level=disabled");
+        // In a virtual machine the first touch of a page can take milliseconds, so no request should be the first.
+        flags.add("-XX:+AlwaysPreTouch");
         if (hasHugePages()) flags.add("-XX:+UseTransparentHugePages");
         return flags;
     }

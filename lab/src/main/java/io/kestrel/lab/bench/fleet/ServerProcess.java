@@ -8,7 +8,6 @@ import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.LoneServer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
-import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.model.Position;
 import java.io.BufferedReader;
@@ -42,7 +41,7 @@ public final class ServerProcess implements AutoCloseable {
     ServerProcess(FleetPlan plan, int number, List<String> voters, Path log) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmFlags.forLookalike(plan.jvmFlagsOn(plan.hostOfServer(number))));
+        command.addAll(plan.jvmFlagsOn(plan.hostOfServer(number)));
         command.addAll(List.of("-cp", NodeSpec.classPath(), ServerProcess.class.getName()));
         // One address is all that a client needs. They are spread, as behind a name with several.
         command.addAll(List.of(

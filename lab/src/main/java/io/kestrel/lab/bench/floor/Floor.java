@@ -9,7 +9,6 @@ import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
 import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.JvmFlags;
 import io.kestrel.lab.cluster.NodeSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,7 +69,7 @@ public final class Floor implements AutoCloseable {
         for (int i = 1; i <= options.nodes(); i++) {
             List<String> command = new ArrayList<>();
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-            command.addAll(JvmFlags.forLookalike(options.nodeJvmFlags()));
+            command.addAll(options.nodeJvmFlags());
             command.addAll(List.of("-cp", NodeSpec.classPath(), FloorNode.class.getName()));
             command.addAll(List.of("n" + i, folder.resolve("n" + i).toString(), Long.toString(options.seed())));
             command.addAll(voters);
