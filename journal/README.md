@@ -60,3 +60,5 @@ Nothing here is part of the build.
 - [index-levelled-compaction](paths/index-levelled-compaction/README.md): the compaction that lost
 - [io-uring-client](paths/io-uring-client/client.patch): the client on io_uring, which saved nothing
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
+- [segment-copy](paths/segment-copy/README.md): catching up by copying files
+- [spare-cores](paths/spare-cores/README.md): catching up at idle priority

@@ -18,7 +18,7 @@ machines talk through a tunnel that carries about 225 MB/s, and share their host
 | Sealed segments copied from a follower | 255,000 for the copy | 6.3 → 8.3 | 47 → 36 | 93 ms |
 | **From the leader, paced and compressed** | 512,000 | 8.6 → 11.3 | 21 → 36 | 27 ms |
 
-The copy was a throwaway script, and the index was built only afterwards. It was a third faster than pacing, for the same
+The copy was a throwaway script ([how to repeat it](paths/segment-copy/README.md)), and the index was built only afterwards. It was a third faster than pacing, for the same
 waits, and compressing would speed it up as much. But while a voter of three is away, the follower's link is on the way of every
 commit too. A third is not worth a second way into the log, with its own rules for the tail, for crashes and for whom to believe.
 Raft's way already checks every batch against the hash chain, and resumes after a crash of either end (`LongAbsenceTest`).
@@ -43,7 +43,7 @@ near the head.
 | The link | Frames of 128 KiB or more are compressed with LZ4, four at a time, unless they stay on one machine (`Packing`) |
 | Two thirds of the follower's log writer went on getting fresh pages for the cache | Segments of old events are dropped from the cache, so its pages are used again and the index keeps its own |
 | The indexer read the log, spelled names and woke the subscriptions' thread itself | Another thread reads and spells ahead, which took adding from 0.70 to 0.53 µs an event; nobody is woken in vain |
-| A flush read its elected tails one by one, and compaction ran against its cap | When behind, many threads read, and the cap is four times as high |
+| A flush read its elected tails one by one, and compaction ran against its cap | When behind, many threads read, and [the cap rises](index-compaction.md#its-pace) as files pile up |
 | The pace collapsed while the follower's JVM was cold, and took 3 s to recover | A pace that is not used is kept |
 | The leader waited for each 256 KiB from its disk | It reads a megabyte |
 
@@ -71,11 +71,60 @@ answered the first ones after that rightly. After 16 s it said that it needed 16
 gap of 36 ms. The two voters were overloaded before the third returned (a p99 of 4 s, and 48,000 calls refused), so its slowdown of 1.14
 says little. With everything on 8 cores, at a twentieth of the rate, it was 402,000 a second and a slowdown of 11.
 
+## On one machine
+
+With three voters and the load on 32 cores, at the full rate, the p99 went from 19 to 735 ms. We sampled every thread's time on a core
+and in the queue for one, and timed a small sync of our own on the same disk.
+
+**It is the cores.** The median sync stayed under 1.3 ms. The two voters and the load use 23 of the 32 before the third returns, 4 of them
+for the follower's first look-up of each fan and seat. Catching up costs about 6 µs an event on a machine that full, so a million a second takes six more:
+
+| Flushing the index | Adding to it | Writing the log | Checking the chain | Compiling | Compaction | Receiving | The rest |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1.8 µs | 1.1 | 0.85 | 0.5 | 0.5 | 0.4 | 0.35 | 0.7 |
+
+The waits began with the start, when touching the heap took 7.5 cores, and were 60 to 160 ms while the voter took up to 1.2 million
+a second. Then other work took six cores. The pace fell to its floor, where the voter used only two, and the p99 still rose to seconds.
+So yielding has little left to give, and it prolongs the time in which two nodes answer the reads of three. At the floor the voter needs as
+long to catch up as it was away, and the benchmark then fills an 80 GB disk first.
+
+These runs had everything on 8 cores, at a tenth of the rate, with 10 million events missed. Only the last of the last row was audited.
+The host grew busier from row to row; the first row's second and third runs alternated with the last row's first two.
+
+| | Seconds | p99 ms, before → during |
+|---|---|---|
+| **As it is** | 24, 26, 24 | 12 → 42; 21 → 47; 15 → 51 |
+| The returning process put at idle priority from outside | 26 | 13 → 11 |
+| That, and no pace | 26 | 13 → 12 |
+| The heap touched during the start, by `madvise` | 25 | 16 → 37 |
+| The same by atomic writes, which we did not want in the end | 21, 23 | 19 → 62; 16 → 92 |
+| Those two at idle priority (the first two with a profiler) | 39; 38, 32, 28 | 24 → 28; 19 → 38, 17 → 14, 19 → 18 |
+| The node puts itself at idle priority while it gains, and touches its heap first | 39, 35, 48 | 36 → 21; 27 → 18; 23 → 20 |
+
+**Idle priority hides a catch-up from the buyers, and we [took it out again](paths/spare-cores/README.md).** At the full rate the p99 stayed
+between 25 and 350 ms in nearly every second, much as before the return. But in three runs out of three the voter had not caught up after 100 s, when commits collapsed, most likely on a full
+disk. A run at the usual priority was ended after about 70 s, not caught up either; its host was busy. A killed node
+took 8 and 15 s to be ready in `history`. And on cores that other programs filled, a restart that a majority was waiting for stopped
+commits for 48 s. A voter that is away is a risk, and a better p99 on a shared machine does not pay for that.
+
+*Wrong guesses.* The disk. That a rule of gaining on the log would be enough: it bounds the time, at a bound that nobody wants. That
+touching the heap during the start would shorten it: `madvise` holds the lock on the process's mappings, which a starting JVM keeps changing.
+
+## The index is not the limit
+
+We had meant to share a part's names among several writers. Timed alone on a quiet machine of 8 cores, the one writer takes 0.35 µs an
+event, and a node rebuilds the index of 60 million in 29, 32 and 34 s, start included: **1.9 million a second,** on 4.5 cores. More writers would
+only compete for the cores that are short, so they were not built.
+
+Reading 4 MiB ahead instead of 512 KiB, and before the indexer has fallen out of memory, is in those figures. Without it, and before
+compaction had a pace, they were 32 and 37 s, which is within the noise. Touching each name's spelling and list ahead of time lost again: 0.36 to 0.46 µs against 0.35.
+
 ## Missed
 
-- **A million events a second,** by 1% at 200 million, and by 2 to 42% at 20 million. What is left is the JVM's start and the one
-  thread that adds to the index, which waits for memory: 0.5 µs an event on a quiet host and 1 on a busy one. The next step is to share
-  a part's tags out among several tables, each with a writer.
+- **Both targets at the full rate on one machine.** The load and the catch-up together need about 30 of its 32 cores. What would help is less work:
+  cheaper first look-ups, compiled code at the start, or a copy of another voter's index, which is half of the cost.
+- **A million events a second** on separate machines, by 1% at 200 million, and by 2 to 42% at 20 million. What is left is the JVM's start, its first
+  10 to 15 s of compiling, and hosts on which everything takes twice as long.
 - **The two long pauses** of earlier runs were not explained, and did not come again in eleven runs across machines, one of them on the build that had had them. With a voter
   away, each lost packet on the other follower's link holds up all commits. The tunnel does lose packets, and 305 and 622 ms
   are close to one and two of TCP's timeouts (200, and 400 more). That is a likely cause, not a shown one.

@@ -50,10 +50,28 @@ The past is written at full speed, and then given the time to finish its sweep, 
 | That run again, with the same seed and log | 2.9 → 2.7 | 6.7 → 5.6 | **0.84** | 2.9 s |
 
 **So the target is met where cores are to spare, and missed where they are not.** The long log still costs more processor time,
-mostly for reading each seat's latest event from the disk. Nothing here ran at the full rate. The index took 21 to 25 bytes an event.
+mostly for reading each seat's latest event from the disk. The index took 21 to 25 bytes an event.
 
 Three more runs gave 0.65, 1.09 and 0.59, and do not count. The short log came first, and met the crowd with the driver's code
 not yet compiled. The benchmark now rehearses.
+
+### At higher rates
+
+One run each, of 1 and 100 million events, on builds between `a2e59f7` and `0b24bc1`.
+
+| | Median ms | p99 ms | Slowdown | Ready after a kill | No answer |
+|---|---|---|---|---|---|
+| One voter, 8 cores, scale 0.15, 2 GiB | 3.6 → 3.8 | 9.8 → 9.5 | 0.97 | 1.2 s | 0 |
+| The same at scale 0.3, 3 GiB | 5.3 → 7.9 | 27 → 59 | 2.2 | 2.0 s | 2,350 |
+| Three voters, scale 0.35, 4 GiB each, on 32 cores of a busy host | 19 → 18 | 55 → 69 | 1.24 | 7.9 and 15 s | 0 |
+
+**The calls that are shed have nothing to do with the log's length.** All 2,350 came after the sole voter was killed, on the short log: it returned
+with a cold JVM to a backlog, calls waited 7 s, and the clients refused the excess. An earlier run's 952 were probably the same. `unansweredAfterKill` now tells them apart.
+
+The three voters restarted [at idle priority](catching-up.md#on-one-machine), which has since been taken out, so that figure has to be measured again.
+So has the full rate, which was tried twice with three voters. One host took a third of the cores, and the run was ended. On a quiet one, the
+p99 on a million events was 21 to 71 ms in the seconds sampled. But after the leader's kill the other two could not carry the load within 4 GiB each, the killed node
+reported writes that did not return and never became ready, and the run failed before its long log. Whether the cap on memory or the priority did that is not known.
 
 ## Reading in order goes round the page cache
 
