@@ -69,7 +69,30 @@ cores. Their hosts took up to a third of some machines' time ("steal"), and that
 ### 1,000 nodes
 
 `bench fleet --nodes 1000 --voter-hosts 2`, on 30 machines. Of four earlier runs only one ended (lag 85 ms, a voter at 202 MiB);
-in the others the leader [ran out of heap](small-nodes.md). Both runs since then ended, passed every audit, and answered every call.
+in the others the leader [ran out of heap](small-nodes.md). All three runs since then ended, passed every audit, and answered every call.
+In each, 51 nodes were killed and 50 cut off, over half of them inner nodes. The 595 stood 16, 128 and 451 deep.
+
+The latest, at `42792f3` with seed 2235, met every target. Times are in ms, and stages in the order in which they ran.
+
+| Replicas | Committed a second | Buyers' p50, p99 | Crowd's p99 | Subscribers' p99 | Lag p50, p99 | Leader sends | Steal: leader's machine, the other voters' |
+|---|---|---|---|---|---|---|---|
+| 10 | 2,020 | 9.4, 73.2 | 119 | 38 | 13, 29 | 5.47 MB/s | 13%, 0% |
+| 148 | 2,005 | 7.7, 46.7 | 20 | 32 | 15, 36 | 5.57 | 7, 2 |
+| 595 | 2,011 | 9.1, 57.0 | 34 | 62 | 19, 88 | 5.58 | 19, 1 |
+| 595, with faults | 1,981 | 9.9, 74.8 | | **3,551** | | | 23, 0 |
+| 0 | 1,995 | 10.0, 62.0 | 54 | 30 | | 5.49 | 17, 4 |
+
+That is a slowdown of 0.92 and an egress ratio of 1.02. All had healed after 6.2 s. The largest voter took 189 MiB, the largest
+replica 172 and the largest server 116. With 595, the lag's p99 was 86 ms on the median machine and 130 on the worst, and a replica used 0.12 cores.
+
+- **Read the slowdown as "none that shows through the noise".** The leader's machine lost about as much time in the two stages that are
+  compared, but it was never quiet. Against the best stage, that with 148 replicas, the p99 with 595 was 1.22 times as long.
+- In the first stage the code was cold, one of the servers' five machines lost 31% of its time, and calls started 11 ms late at p99.
+- Faults cost subscribers seconds, though no gap and no duplicate. That fits a cut-off replica, which waits 2 s or more before it
+  looks for another parent; the run does not say whose subscribers they were.
+- A trial before it, with 40 nodes on two machines at `01c442b`, passed too: slowdown 1.12, lag 44 ms, egress ratio 1.03.
+
+The two runs before:
 
 | Replicas | Buyers' p50, p99 (ms) | Lag p99 | Leader sends | Buyers' p50, p99 | Lag p99 | Leader sends |
 |---|---|---|---|---|---|---|
@@ -81,8 +104,6 @@ in the others the leader [ran out of heap](small-nodes.md). Both runs since then
 | 0 | 4.6, 35.2 | | 5.81 | 15.8, 110 | | 5.48 |
 | Healed after | 9.3 s | | | 10.3 s | | |
 | Largest voter, replica, server | 197, 180, 118 MiB | | | 190, 173, 117 MiB | | |
-
-In each, 51 nodes were killed and 50 cut off, over half of them inner nodes. The 595 stood 16, 128 and 451 deep.
 
 - The first run missed the lag. One machine with 31 replicas lost 20 to 31% of its time and had almost none to spare, which is
   the likely cause. The bench has reported the lag by machine since: 134 ms on the median one and 399 on the worst.
