@@ -60,5 +60,6 @@ Nothing here is part of the build.
 - [index-levelled-compaction](paths/index-levelled-compaction/README.md): the compaction that lost
 - [io-uring-client](paths/io-uring-client/client.patch): the client on io_uring, which saved nothing
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
+- [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, not yet adopted
 - [segment-copy](paths/segment-copy/README.md): catching up by copying files
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority

@@ -34,6 +34,21 @@ Three rules keep them true.
 The same run: reads 0.9 cores after two minutes, with no drift, and flushes 0.1 cores dearer. When nearly every tag is new, as in
 `spread`, stubs are never used and cost a quarter of a core at 220,000 a second. A node that is catching up makes none.
 
+## When the tags outgrow it
+
+In the ten-minute on-sale the p99 rises as the run goes on, and a follower's reads end at 3 cores, two thirds of it in RocksDB after a stub was not found.
+We took that for buckets that overflow too soon, and tried 576 MiB in buckets of 384 bytes ([patch](paths/larger-stubs/index.patch)). One run each, with a profiler attached for 4 s near the end:
+
+| | The median second's p99, two minutes at a time (ms) | Bystanders' p99 | Hot sales' |
+|---|---|--:|--:|
+| As it is | 14, 19, 33, 39, 120 | 125 | 85 |
+| Larger | 16, 24, 26, 28, 50 | 50 | 106 |
+
+*Wrong guess.* Misses only halved, though that cache keeps 99.7% of 6 million such tags. The long run does not have 6 million: the benchmark stretches its fans and seats
+eightfold so as not to sell out. No cache of this size holds them, and the real on-sale's would nearly fit the present one.
+
+The larger cache looks better all the same. It leaves room for one part fewer in memory, and is left out until that has been timed under overload and put through the fault run.
+
 ## What failed
 
 A flush that was tried again after its last step had failed updated the stubs twice, so a count of 3 became 6. A review found it, not

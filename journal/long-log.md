@@ -68,10 +68,11 @@ One run each, of 1 and 100 million events, on builds between `a2e59f7` and `0b24
 **The calls that are shed have nothing to do with the log's length.** All 2,350 came after the sole voter was killed, on the short log: it returned
 with a cold JVM to a backlog, calls waited 7 s, and the clients refused the excess. An earlier run's 952 were probably the same. `unansweredAfterKill` now tells them apart.
 
-The three voters restarted [at idle priority](catching-up.md#on-one-machine), which has since been taken out, so that figure has to be measured again.
-So has the full rate, which was tried twice with three voters. One host took a third of the cores, and the run was ended. On a quiet one, the
+The three voters restarted [at idle priority](catching-up.md#on-one-machine), which has since been taken out; [performance](../docs/performance.md) has a later run.
+The full rate was tried twice with three voters. One host took a third of the cores, and the run was ended. On a quiet one, the
 p99 on a million events was 21 to 71 ms in the seconds sampled. But after the leader's kill the other two could not carry the load within 4 GiB each, the killed node
-reported writes that did not return and never became ready, and the run failed before its long log. Whether the cap on memory or the priority did that is not known.
+reported writes that did not return and never became ready, and the run failed before its long log. Without that priority, on `42792f3`, the same million events passed their audit: the node was ready
+after 24 s, while the other two fell behind the load and clients refused 11,941 calls. So it was most likely the priority, on top of full cores.
 
 ## Reading in order goes round the page cache
 
