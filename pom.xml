@@ -11,19 +11,20 @@
 
   <!-- Each module may depend only on those above it. -->
   <modules>
-    <module>model</module>
-    <module>disks</module>
-    <module>protocol</module>
-    <module>sequencer</module>
-    <module>log</module>
-    <module>index</module>
-    <module>consensus</module>
-    <module>node</module>
-    <module>gateway</module>
-    <module>client</module>
+    <module>api/model</module>
+    <module>lab/disks</module>
+    <module>api/protocol</module>
+    <module>server/sequencer</module>
+    <module>server/log</module>
+    <module>server/index</module>
+    <module>server/consensus</module>
+    <module>server/node</module>
+    <module>server/gateway</module>
+    <module>clients/java</module>
     <module>examples/tickets</module>
-    <module>lab</module>
-    <module>cli</module>
+    <module>lab/harness</module>
+    <module>server/cli</module>
+    <module>lab/cli</module>
     <module>integrations/junit</module>
     <module>integrations/axon</module>
   </modules>
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
