@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>kestrel-gateway</artifactId>
-  <description>The gRPC and HTTP front doors.</description>
+  <description>The gRPC and HTTP servers.</description>
 
   <dependencies>
     <dependency>

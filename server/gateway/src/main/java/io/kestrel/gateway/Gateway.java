@@ -2,10 +2,10 @@ package io.kestrel.gateway;
 
 import io.kestrel.gateway.access.Entrance;
 import io.kestrel.gateway.access.Lobby;
-import io.kestrel.gateway.door.Desk;
-import io.kestrel.gateway.door.Transport;
-import io.kestrel.gateway.grpc.GrpcDoor;
-import io.kestrel.gateway.http.HttpDoor;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Transport;
+import io.kestrel.gateway.grpc.GrpcServer;
+import io.kestrel.gateway.http.HttpServer;
 import io.kestrel.gateway.umadb.UmaService;
 import io.kestrel.node.Administration;
 import io.kestrel.node.EventStore;
@@ -14,19 +14,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A node's two front doors, gRPC and HTTP. They decode requests, check their limits, and pass them to the store. */
+/** A node's two servers, gRPC and HTTP. They decode requests, check their limits, and pass them to the store. */
 public final class Gateway implements AutoCloseable {
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(1);
 
     private final List<Transport> transports;
-    private final Desk desk;
-    private final GrpcDoor grpc;
-    private final HttpDoor http;
+    private final AdmissionControl admission;
+    private final GrpcServer grpc;
+    private final HttpServer http;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private Gateway(List<Transport> transports, Desk desk, GrpcDoor grpc, HttpDoor http) {
+    private Gateway(List<Transport> transports, AdmissionControl admission, GrpcServer grpc, HttpServer http) {
         this.transports = transports;
-        this.desk = desk;
+        this.admission = admission;
         this.grpc = grpc;
         this.http = http;
     }
@@ -37,14 +37,18 @@ public final class Gateway implements AutoCloseable {
         var grpcLoops = new Transport("kestrel-gateway", options.eventLoops());
         var httpLoops = new Transport("kestrel-http", options.httpLoops());
         var transports = List.of(grpcLoops, httpLoops);
-        var desk = new Desk(store, options.bytesInFlight());
+        var admission = new AdmissionControl(store, options.bytesInFlight());
         var entrance = new Entrance(
                 new Lobby(Transport.mostConnections(), options.bytesInFlight()), options.tls(), options.tokens());
-        GrpcDoor grpc = null;
+        GrpcServer grpc = null;
         try {
-            grpc = GrpcDoor.open(options.grpc(), grpcLoops, entrance, desk, administration, UmaService.bind(desk));
+            grpc = GrpcServer.open(
+                    options.grpc(), grpcLoops, entrance, admission, administration, UmaService.bind(admission));
             return new Gateway(
-                    transports, desk, grpc, HttpDoor.open(options.http(), httpLoops, entrance, desk, administration));
+                    transports,
+                    admission,
+                    grpc,
+                    HttpServer.open(options.http(), httpLoops, entrance, admission, administration));
         } catch (RuntimeException e) {
             if (grpc != null) grpc.close();
             transports.forEach(Transport::close);
@@ -62,14 +66,14 @@ public final class Gateway implements AutoCloseable {
 
     /** What arriving and unanswered requests and unwritten answers hold now. */
     public long bytesInFlight() {
-        return desk.bytesInFlight();
+        return admission.bytesInFlight();
     }
 
     /** Refuses new requests, gives those in flight a second to be answered, and closes every connection. */
     @Override
     public void close() {
         if (closed.getAndSet(true)) return;
-        desk.drain(DRAIN_PATIENCE);
+        admission.drain(DRAIN_PATIENCE);
         http.close();
         grpc.close();
         transports.forEach(Transport::close);

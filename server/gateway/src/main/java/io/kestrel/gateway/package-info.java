@@ -1,2 +1,2 @@
-/** The gRPC and HTTP front doors. */
+/** The gRPC and HTTP servers. */
 package io.kestrel.gateway;

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class DcbRoutesTest extends DoorTest {
+class DcbRoutesTest extends GatewayTest {
     @Test
     void aFailedConditionIsAnOrdinaryAnswer() {
         String sale =

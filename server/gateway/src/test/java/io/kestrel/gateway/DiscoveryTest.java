@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** What tools use to find their way: health, reflection and the OpenAPI description. */
-class DiscoveryTest extends DoorTest {
+class DiscoveryTest extends GatewayTest {
     @Test
     void healthFollowsReadiness() {
         store.ready = false;

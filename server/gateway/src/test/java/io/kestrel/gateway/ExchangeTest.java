@@ -34,7 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class ExchangeTest extends DoorTest {
+class ExchangeTest extends GatewayTest {
     private static final Event SOLD = Event.of("SeatSold", "seat:A1");
     private static final Selection COUNT = Selection.count(Query.ALL);
 

@@ -38,7 +38,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class GrpcCallsTest extends DoorTest {
+class GrpcCallsTest extends GatewayTest {
     private static final Event SOLD =
             Event.of("SeatSold", "seat:A1").withData("é").withId(new UUID(1, 2)).withMetadata(Map.of("by", "ada"));
 

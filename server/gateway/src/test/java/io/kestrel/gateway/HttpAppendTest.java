@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-class HttpAppendTest extends DoorTest {
+class HttpAppendTest extends GatewayTest {
     private static final String SALE = """
             {'events':[{'type':'SeatSold','tags':['seat:A1'],'data':'…'}],
              'condition':[{'query':{'items':[{'types':[],'tags':['seat:A1']}]},'after':0,'tolerate':0}],

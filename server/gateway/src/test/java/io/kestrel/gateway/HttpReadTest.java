@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class HttpReadTest extends DoorTest {
+class HttpReadTest extends GatewayTest {
     private static final String SEAT = "{'items':[{'tags':['seat:é']}]}";
     private static final Event SOLD = Event.of("SeatSold", "seat:é");
 

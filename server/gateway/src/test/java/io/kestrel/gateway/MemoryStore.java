@@ -42,7 +42,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** A list of events behind a lock, with tiny pages and a few levers for the tests of the doors. */
+/** A list of events behind a lock, with tiny pages and a few levers for the tests of the servers. */
 final class MemoryStore implements EventStore, Administration {
     static final int PAGE_EVENTS = 3;
     static final Member SELF = new Member("n1", "peer:1", "grpc:1", "http:1", true);

@@ -23,7 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
-class UmaDbTest extends DoorTest {
+class UmaDbTest extends GatewayTest {
     private static final Uma.Query SEAT = Uma.Query.newBuilder()
             .addItems(Uma.Query.Item.newBuilder().addTags("seat:A1"))
             .build();

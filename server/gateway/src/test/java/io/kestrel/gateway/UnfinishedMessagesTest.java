@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** No gRPC client can stop in the middle of a message, so this one speaks HTTP/2 itself. */
-class UnfinishedMessagesTest extends DoorTest {
+class UnfinishedMessagesTest extends GatewayTest {
     private static final int SENT_BYTES = 6 << 20;
     private static final int STREAMS = 12;
 

@@ -27,7 +27,7 @@ enum Bug {
     SUBSCRIPTION_SKIPS(
             Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch")),
     /** A client's own deadline would hide this over gRPC. */
-    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.door.Call", "commit"));
+    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.call.Call", "commit"));
 
     /** What is done to a method of the store. Types are named from {@code io.kestrel} down. */
     sealed interface Change {

@@ -3,7 +3,7 @@ package io.kestrel.gateway.access;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checks that both doors share.
+ * The checks that both servers share.
  *
  * @param tls null if clients connect in the clear
  */

@@ -12,7 +12,7 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** TLS 1.3 for the two doors: from BoringSSL where its native library loads, and from the JDK elsewhere. */
+/** TLS 1.3 for the two servers: from BoringSSL where its native library loads, and from the JDK elsewhere. */
 public record ServerTls(SslContext grpc, SslContext http) {
     private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
 

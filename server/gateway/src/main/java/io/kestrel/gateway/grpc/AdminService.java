@@ -2,8 +2,8 @@ package io.kestrel.gateway.grpc;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.ServerServiceDefinition;
-import io.kestrel.gateway.door.DeclinedException;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdminRejectedException;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.Position;
 import io.kestrel.node.Administration;
 import io.kestrel.protocol.AdminGrpc;
@@ -16,16 +16,16 @@ import java.util.concurrent.CompletableFuture;
 final class AdminService {
     private AdminService() {}
 
-    static ServerServiceDefinition bind(Desk desk, Administration admin) {
-        return new Service(AdminGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
+    static ServerServiceDefinition bind(AdmissionControl admission, Administration admin) {
+        return new Service(AdminGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .unary(
                         AdminGrpc.getStatusMethod(),
-                        (_, _) -> StatusWire.toWire(desk.store().status()))
+                        (_, _) -> StatusWire.toWire(admission.store().status()))
                 .unary(
                         AdminGrpc.getInitMethod(),
                         (_, _) -> AdminWire.Founded.newBuilder()
-                                .setHistory(
-                                        DeclinedException.await(admin.found()).toString())
+                                .setHistory(AdminRejectedException.await(admin.found())
+                                        .toString())
                                 .build())
                 .unary(
                         AdminGrpc.getAddVoterMethod(),
@@ -38,13 +38,14 @@ final class AdminService {
                 .unary(AdminGrpc.getVouchMethod(), (request, _) -> done(admin.vouch(request.getAcceptLoss())))
                 .unary(
                         AdminGrpc.getVerifyMethod(),
-                        (_, _) -> StatusWire.toWire(DeclinedException.await(admin.verify())))
-                .unary(AdminGrpc.getBatchesMethod(), (request, _) -> batches(desk, admin, request))
+                        (_, _) -> StatusWire.toWire(AdminRejectedException.await(admin.verify())))
+                .unary(AdminGrpc.getBatchesMethod(), (request, _) -> batches(admission, admin, request))
                 .build();
     }
 
-    private static AdminWire.BatchPage batches(Desk desk, Administration admin, AdminWire.BatchesRequest request) {
-        desk.requireHistory(FromWire.uuid("history", request.getHistory()));
+    private static AdminWire.BatchPage batches(
+            AdmissionControl admission, Administration admin, AdminWire.BatchesRequest request) {
+        admission.requireHistory(FromWire.uuid("history", request.getHistory()));
         var page = AdminWire.BatchPage.newBuilder();
         for (byte[] batch : admin.batches(Position.of(Math.max(0, request.getPosition()))))
             page.addBatches(UnsafeByteOperations.unsafeWrap(batch));
@@ -52,7 +53,7 @@ final class AdminService {
     }
 
     private static AdminWire.Done done(CompletableFuture<Void> step) {
-        DeclinedException.await(step);
+        AdminRejectedException.await(step);
         return AdminWire.Done.getDefaultInstance();
     }
 }

@@ -1,6 +1,6 @@
 package io.kestrel.gateway.grpc;
 
-import io.kestrel.gateway.door.Budget;
+import io.kestrel.gateway.call.Budget;
 import java.util.ArrayDeque;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +24,7 @@ final class Backlog {
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
     /** @param pinned the history that its requests are for */
-    record Message(Envelope requests, @Nullable UUID pinned, long arrivalNanos, int bytes, int charge) {}
+    record Message(RequestsReader requests, @Nullable UUID pinned, long arrivalNanos, int bytes, int charge) {}
 
     private final ArrayDeque<Message> messages = new ArrayDeque<>(4);
     private final Budget.Share room;
@@ -43,7 +43,7 @@ final class Backlog {
         this.room = room;
     }
 
-    void add(Envelope requests, int bytes, @Nullable UUID pinned, long nowNanos) {
+    void add(RequestsReader requests, int bytes, @Nullable UUID pinned, long nowNanos) {
         // A stream may always have one message, so one that keeps up never touches the shared budget.
         int charge = messages.isEmpty() ? 0 : bytes + MESSAGE_OVERHEAD_BYTES;
         if (charge == 0 && !full) pressed = false;

@@ -6,8 +6,8 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Pass;
-import io.kestrel.gateway.door.Client;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Client;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Caller;
@@ -53,36 +53,37 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     private final ServerCall<byte[], Encoded> call;
     private final EventExecutor loop;
-    private final Desk desk;
+    private final AdmissionControl admission;
     private final Client client;
     private final Pass pass = TokenCheck.permit().pass();
-    private final Outbox outbox;
+    private final ReplyBuffer replies;
     private final Backlog backlog;
-    private final Rota rota;
+    private final FairScheduler scheduler;
 
-    private final Queue<Ticket> finished = new ConcurrentLinkedQueue<>();
+    private final Queue<PendingRequest> finished = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnScheduled = new AtomicBoolean();
-    private final Consumer<Ticket> onDone = this::onDone;
+    private final Consumer<PendingRequest> onDone = this::onDone;
     private final Runnable turn = this::turn;
     private final BooleanSupplier takeRequests = this::takeRequests;
 
     private @Nullable UUID pinned;
     private int inFlight;
     private boolean awaitingMessage;
-    private boolean inRota;
+    private boolean scheduled;
     /** Set once no more requests will be taken. The stream ends this way when those in flight are answered. */
     private @Nullable StatusRuntimeException ending;
 
     private boolean closed;
 
-    Exchange(ServerCall<byte[], Encoded> call, EventExecutor loop, Desk desk) {
+    Exchange(ServerCall<byte[], Encoded> call, EventExecutor loop, AdmissionControl admission) {
         this.call = call;
         this.loop = loop;
-        this.desk = desk;
-        this.client = GrpcDoor.clientOf(call);
-        this.outbox = new Outbox(call, desk.store(), desk.store().presence().node(), client.bytes());
+        this.admission = admission;
+        this.client = GrpcServer.clientOf(call);
+        this.replies = new ReplyBuffer(
+                call, admission.store(), admission.store().presence().node(), client.bytes());
         this.backlog = new Backlog(client.backlog());
-        this.rota = Rota.of(loop);
+        this.scheduler = FairScheduler.of(loop);
     }
 
     Exchange open(Metadata headers) {
@@ -90,7 +91,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         Intake.current().onExcess(loop, () -> close(Intake.TOO_MUCH.asRuntimeException()));
         call.sendHeaders(new Metadata());
         try {
-            pinned = GrpcDoor.pinnedBy(headers);
+            pinned = GrpcServer.pinnedBy(headers);
         } catch (InvalidRequestException e) {
             ending = CallErrors.toStatus(e);
         }
@@ -104,12 +105,12 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         awaitingMessage = false;
         try {
             pass.require(Grant.READ);
-            Envelope opened = new Envelope(message);
+            RequestsReader opened = new RequestsReader(message);
             if (!opened.history().isEmpty()) pinned = FromWire.uuid("history", opened.history());
             if (opened.hasNext()) backlog.add(opened, message.length, pinned, System.nanoTime());
-            else outbox.addPong(desk.store().presence());
+            else replies.addPong(admission.store().presence());
         } catch (InvalidRequestException | UnavailableException e) {
-            ending = GrpcDoor.toStatus(e);
+            ending = GrpcServer.toStatus(e);
         }
         keepReading();
         // Replies leave in a later turn, so that whatever else this read of the socket brought can share a message.
@@ -118,7 +119,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     @Override
     public void onReady() {
-        outbox.releaseWritten();
+        replies.releaseWritten();
         scheduleTurn();
     }
 
@@ -132,7 +133,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     public void onCancel() {
         closed = true;
         backlog.clear();
-        outbox.releaseWritten();
+        replies.releaseWritten();
     }
 
     @Override
@@ -141,8 +142,8 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     }
 
     /** Runs on the node's hot threads, so it does no more than this. */
-    private void onDone(Ticket ticket) {
-        finished.add(ticket);
+    private void onDone(PendingRequest pending) {
+        finished.add(pending);
         scheduleTurn();
     }
 
@@ -157,17 +158,17 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     private void turn() {
         turnScheduled.set(false);
-        for (Ticket ticket = finished.poll(); ticket != null; ticket = finished.poll()) answer(ticket);
+        for (PendingRequest pending = finished.poll(); pending != null; pending = finished.poll()) answer(pending);
         if (closed) return;
-        outbox.flush();
-        if (call.isReady()) outbox.releaseWritten();
+        replies.flush();
+        if (call.isReady()) replies.releaseWritten();
         keepReading();
         if (ending != null && backlog.isEmpty() && inFlight == 0) close(ending);
     }
 
     private void close(StatusRuntimeException how) {
         if (closed) return;
-        outbox.flush();
+        replies.flush();
         closed = true;
         backlog.clear();
         call.close(how.getStatus(), Objects.requireNonNullElseGet(how.getTrailers(), Metadata::new));
@@ -175,9 +176,9 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
     private void keepReading() {
         if (closed || !call.isReady()) return;
-        if (!inRota && !backlog.isEmpty()) {
-            inRota = true;
-            rota.join(takeRequests);
+        if (!scheduled && !backlog.isEmpty()) {
+            scheduled = true;
+            scheduler.join(takeRequests);
         }
         if (!awaitingMessage && ending == null && backlog.hasRoom()) {
             awaitingMessage = true;
@@ -199,53 +200,53 @@ final class Exchange extends ServerCall.Listener<byte[]> {
             }
         }
         scheduleTurn();
-        inRota = call.isReady() && !backlog.isEmpty();
-        return inRota;
+        scheduled = call.isReady() && !backlog.isEmpty();
+        return scheduled;
     }
 
     /** Unread, since most of what an overload brings may end here. */
     private void refuse(long id) {
-        desk.countShed();
-        outbox.add(Wire.Reply.newBuilder().setId(id).setRefused(OVERLOADED).build());
+        admission.countShed();
+        replies.add(Wire.Reply.newBuilder().setId(id).setRefused(OVERLOADED).build());
     }
 
     private void take(Backlog.Message message, int bytes) {
-        Envelope from = message.requests();
+        RequestsReader from = message.requests();
         long charge = 0;
-        Ticket ticket;
+        PendingRequest pending;
         CompletableFuture<?> outcome;
         try {
-            desk.requireHistory(message.pinned());
-            charge = desk.admit(client, bytes);
-            Request request = from.request();
-            pass.require(request.ask() instanceof Request.Appending ? Grant.APPEND : Grant.READ);
-            ticket = new Ticket(request, charge, onDone);
-            outcome = ticket.submit(
-                    request, desk, new Caller(client.id(), message.arrivalNanos() + timeoutNanos(request)));
+            admission.requireHistory(message.pinned());
+            charge = admission.admit(client, bytes);
+            ExchangeRequest request = from.request();
+            pass.require(request.ask() instanceof ExchangeRequest.Appending ? Grant.APPEND : Grant.READ);
+            pending = new PendingRequest(request, charge, onDone);
+            outcome = pending.submit(
+                    request, admission, new Caller(client.id(), message.arrivalNanos() + timeoutNanos(request)));
         } catch (RuntimeException e) {
-            if (charge > 0) desk.dismiss(client, charge);
-            outbox.add(Ticket.rejection(from.salvageId(), e));
+            if (charge > 0) admission.dismiss(client, charge);
+            replies.add(PendingRequest.rejection(from.salvageId(), e));
             return;
         }
         inFlight++;
         if (outcome.state() == Future.State.SUCCESS) {
             // Answered from memory. Encoding it now lets a run of large answers meet backpressure.
-            ticket.record(outcome.resultNow(), null);
-            answer(ticket);
+            pending.record(outcome.resultNow(), null);
+            answer(pending);
         } else {
-            outcome.whenComplete(ticket);
+            outcome.whenComplete(pending);
         }
     }
 
-    private void answer(Ticket ticket) {
+    private void answer(PendingRequest pending) {
         inFlight--;
-        desk.dismiss(client, ticket.charge());
-        if (!closed) outbox.add(ticket);
+        admission.dismiss(client, pending.charge());
+        if (!closed) replies.add(pending);
     }
 
-    private static long timeoutNanos(Request request) {
+    private static long timeoutNanos(ExchangeRequest request) {
         long millis = request.timeoutMillis();
-        if (millis == 0) return Desk.DEFAULT_TIMEOUT.toNanos();
-        return Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Desk.LONGEST_TIMEOUT.toNanos());
+        if (millis == 0) return AdmissionControl.DEFAULT_TIMEOUT.toNanos();
+        return Math.min(TimeUnit.MILLISECONDS.toNanos(millis), AdmissionControl.LONGEST_TIMEOUT.toNanos());
     }
 }

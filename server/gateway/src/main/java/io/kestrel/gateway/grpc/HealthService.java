@@ -4,8 +4,8 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
-import io.kestrel.gateway.door.Call;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
 import io.kestrel.node.EventStore;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -20,9 +20,9 @@ final class HealthService {
         this.store = store;
     }
 
-    static ServerServiceDefinition bind(Desk desk) {
-        var health = new HealthService(desk.store());
-        return new Service(HealthGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
+    static ServerServiceDefinition bind(AdmissionControl admission) {
+        var health = new HealthService(admission.store());
+        return new Service(HealthGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .unary(HealthGrpc.getCheckMethod(), (_, _) -> health.now())
                 .streaming(HealthGrpc.getWatchMethod(), (_, call, out) -> health.watch(call, out))
                 .build();

@@ -7,9 +7,9 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import io.kestrel.gateway.door.Budget;
-import io.kestrel.gateway.door.Client;
-import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.call.Budget;
+import io.kestrel.gateway.call.Client;
+import io.kestrel.gateway.call.Transport;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class Intake extends ServerStreamTracer {
             @Override
             public <Q, A> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-                Client client = GrpcDoor.clientOf(call);
+                Client client = GrpcServer.clientOf(call);
                 // A call that never sends its message costs memory too.
                 if (!client.calls().tryHold(1)) {
                     call.close(TOO_MANY, new Metadata());

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * whatever is large, odd or wrong is left to the generated parser, so that one place says what is Invalid and why.
  */
 final class PlainRequest {
-    /** Beyond this, {@link Decoder} counts a request's fields before anything is built from them. */
+    /** Beyond this, {@link RequestParser} counts a request's fields before anything is built from them. */
     private static final int MOST_BYTES = 64 << 10;
 
     private static final int ENTRY_KEY = 1;
@@ -40,7 +40,7 @@ final class PlainRequest {
         this.in = in;
     }
 
-    static @Nullable Request tryRead(byte[] bytes, int offset, int length) {
+    static @Nullable ExchangeRequest tryRead(byte[] bytes, int offset, int length) {
         if (length > MOST_BYTES) return null;
         try {
             return new PlainRequest(new PlainFields(bytes, offset, length)).request();
@@ -49,24 +49,24 @@ final class PlainRequest {
         }
     }
 
-    private Request request() {
+    private ExchangeRequest request() {
         long id = 0;
         long timeoutMillis = 0;
-        Request.Ask ask = null;
+        ExchangeRequest.Ask ask = null;
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
                 case Wire.Request.ID_FIELD_NUMBER -> id = in.number();
                 case Wire.Request.TIMEOUT_MILLIS_FIELD_NUMBER -> timeoutMillis = in.numberUpTo(Integer.MAX_VALUE);
                 case Wire.Request.APPEND_FIELD_NUMBER ->
-                    ask = once(ask, new Request.Appending(Group.of(append()), true, Set.of()));
+                    ask = once(ask, new ExchangeRequest.Appending(Group.of(append()), true, Set.of()));
                 case Wire.Request.GROUP_FIELD_NUMBER ->
-                    ask = once(ask, new Request.Appending(group(), false, Set.of()));
-                case Wire.Request.READ_FIELD_NUMBER -> ask = once(ask, new Request.Reading(read()));
+                    ask = once(ask, new ExchangeRequest.Appending(group(), false, Set.of()));
+                case Wire.Request.READ_FIELD_NUMBER -> ask = once(ask, new ExchangeRequest.Reading(read()));
                 default -> throw new Unusual();
             }
         }
         if (ask == null) throw new Unusual();
-        return new Request(id, timeoutMillis, ask);
+        return new ExchangeRequest(id, timeoutMillis, ask);
     }
 
     private Group group() {

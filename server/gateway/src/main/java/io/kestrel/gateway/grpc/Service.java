@@ -12,8 +12,8 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.kestrel.gateway.door.Call;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Heap;
@@ -40,7 +40,7 @@ public final class Service {
     private static final Duration LARGEST_DEADLINE_MARGIN = Duration.ofMillis(50);
 
     private final ServiceDescriptor descriptor;
-    private final Desk desk;
+    private final AdmissionControl admission;
     private final Function<RuntimeException, StatusRuntimeException> toStatus;
     private final List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
 
@@ -58,9 +58,11 @@ public final class Service {
     }
 
     public Service(
-            ServiceDescriptor descriptor, Desk desk, Function<RuntimeException, StatusRuntimeException> toStatus) {
+            ServiceDescriptor descriptor,
+            AdmissionControl admission,
+            Function<RuntimeException, StatusRuntimeException> toStatus) {
         this.descriptor = descriptor;
-        this.desk = desk;
+        this.admission = admission;
         this.toStatus = toStatus;
     }
 
@@ -105,7 +107,7 @@ public final class Service {
 
     private static Duration timeout() {
         Deadline deadline = Context.current().getDeadline();
-        if (deadline == null) return Desk.DEFAULT_TIMEOUT;
+        if (deadline == null) return AdmissionControl.DEFAULT_TIMEOUT;
         long nanos = Math.max(0, deadline.timeRemaining(TimeUnit.NANOSECONDS));
         return Duration.ofNanos(nanos - Math.min(nanos / 10, LARGEST_DEADLINE_MARGIN.toNanos()));
     }
@@ -131,7 +133,7 @@ public final class Service {
             this.prototype = prototype;
             this.body = body;
             this.onFailure = onFailure;
-            this.call = new Call(desk, GrpcDoor.clientOf(grpc), TokenCheck.permit(), timeout(), grpc::isReady);
+            this.call = new Call(admission, GrpcServer.clientOf(grpc), TokenCheck.permit(), timeout(), grpc::isReady);
         }
 
         @Override
@@ -184,9 +186,9 @@ public final class Service {
 
         private void serve(byte[] bytes) {
             try {
-                call.requireHistory(GrpcDoor.pinnedBy(headers));
-                if (!Heap.hasRoomFor(bytes.length)) throw WireScale.verdict(prototype, bytes, 0, bytes.length);
-                body.answer(Decoder.parse(prototype, bytes, 0, bytes.length), call, this);
+                call.requireHistory(GrpcServer.pinnedBy(headers));
+                if (!Heap.hasRoomFor(bytes.length)) throw WireSizeEstimator.verdict(prototype, bytes, 0, bytes.length);
+                body.answer(RequestParser.parse(prototype, bytes, 0, bytes.length), call, this);
             } catch (RuntimeException e) {
                 fail(e);
                 return;

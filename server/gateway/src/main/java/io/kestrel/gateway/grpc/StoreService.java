@@ -2,9 +2,9 @@ package io.kestrel.gateway.grpc;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
-import io.kestrel.gateway.door.Call;
-import io.kestrel.gateway.door.Desk;
-import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.Append;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -31,9 +31,9 @@ final class StoreService {
 
     private StoreService() {}
 
-    static ServerServiceDefinition bind(Desk desk, Transport transport) {
-        return new Service(StoreGrpc.getServiceDescriptor(), desk, GrpcDoor::toStatus)
-                .raw(EXCHANGE, (call, headers) -> new Exchange(call, transport.currentLoop(), desk).open(headers))
+    static ServerServiceDefinition bind(AdmissionControl admission, Transport transport) {
+        return new Service(StoreGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
+                .raw(EXCHANGE, (call, headers) -> new Exchange(call, transport.currentLoop(), admission).open(headers))
                 .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))
                 .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
@@ -55,7 +55,7 @@ final class StoreService {
                 switch (failure) {
                     case InvalidRequestException invalid -> invalid.answer();
                     case UnavailableException unavailable -> unavailable.asRefusal();
-                    default -> Desk.unknownAfter(failure);
+                    default -> AdmissionControl.unknownAfter(failure);
                 });
     }
 
@@ -79,7 +79,7 @@ final class StoreService {
         call.scan(
                 snapshot,
                 selection,
-                (events, truncated) -> Pieces.split(
+                (events, truncated) -> PageSplitter.split(
                         events,
                         (piece, last) -> out.accept(
                                 new EventPage(Matches.of(piece, last && truncated), snapshot.head(), history))));
@@ -93,7 +93,7 @@ final class StoreService {
                 FromWire.query(request.getQuery()),
                 after,
                 () -> out.accept(new EventPage(Matches.of(List.of(), false), after, ToWire.uuid(call.history()))),
-                delivery -> Pieces.split(delivery.events(), (piece, last) -> {
+                delivery -> PageSplitter.split(delivery.events(), (piece, last) -> {
                     Position through =
                             last ? delivery.through() : piece.getLast().position();
                     out.accept(new EventPage(Matches.of(piece, false), through, ""));

@@ -107,7 +107,7 @@ final class TokenCheck implements ServerInterceptor {
     }
 
     private static void deny(ServerCall<?, ?> call, RuntimeException denial) {
-        StatusRuntimeException status = GrpcDoor.toStatus(denial);
+        StatusRuntimeException status = GrpcServer.toStatus(denial);
         call.close(status.getStatus(), Objects.requireNonNullElseGet(status.getTrailers(), Metadata::new));
     }
 }

@@ -1,2 +1,2 @@
-/** The gRPC door. */
+/** The gRPC server. */
 package io.kestrel.gateway.grpc;

@@ -1,6 +1,6 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.DeclinedException;
+import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -30,7 +30,7 @@ final class AdminRoutes {
                         .nonBlocking(),
                 Route.post("/v1/admin/init", (request, _, response) -> {
                     arguments(request);
-                    UUID history = DeclinedException.await(admin.found());
+                    UUID history = AdminRejectedException.await(admin.found());
                     response.json(out -> out.object(() -> out.field("history", history)));
                 }),
                 step(
@@ -88,7 +88,7 @@ final class AdminRoutes {
     }
 
     private static void done(CompletableFuture<Void> step, Response response) {
-        DeclinedException.await(step);
+        AdminRejectedException.await(step);
         response.json(out -> out.object(() -> {}));
     }
 

@@ -1,7 +1,7 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.DeclinedException;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdminRejectedException;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;
@@ -46,11 +46,11 @@ final class Answers {
     }
 
     static void sendFailure(Response response, RuntimeException failure) {
-        if (failure instanceof DeclinedException) {
+        if (failure instanceof AdminRejectedException) {
             sendError(response, HttpResponseStatus.CONFLICT, "declined", String.valueOf(failure.getMessage()));
             return;
         }
-        RuntimeException reason = Desk.explain(failure);
+        RuntimeException reason = AdmissionControl.explain(failure);
         send(
                 response,
                 reason instanceof InvalidRequestException invalid

@@ -3,10 +3,10 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.access.Entrance;
 import io.kestrel.gateway.access.Pass;
 import io.kestrel.gateway.access.Permit;
-import io.kestrel.gateway.door.Call;
-import io.kestrel.gateway.door.Client;
-import io.kestrel.gateway.door.Desk;
-import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.Client;
+import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.netty.channel.Channel;
@@ -38,7 +38,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Channel channel;
     private final Entrance entrance;
-    private final Desk desk;
+    private final AdmissionControl admission;
     private final Router router;
     private final Client client;
     private final HeadMeter headMeter;
@@ -52,12 +52,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean answering;
     private boolean admitted;
 
-    Connection(Channel channel, Entrance entrance, Desk desk, Router router) {
+    Connection(Channel channel, Entrance entrance, AdmissionControl admission, Router router) {
         this.channel = channel;
-        this.desk = desk;
+        this.admission = admission;
         this.router = router;
         this.entrance = entrance;
-        this.client = desk.newClient();
+        this.client = admission.newClient();
         this.headMeter = new HeadMeter(client.arriving());
     }
 
@@ -146,14 +146,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         Duration waited = spared ? Duration.ZERO : Transport.sinceArrival(channel);
         if (!spared && !pipelined && Overflow.sheds(waited)) {
             next.release();
-            desk.countShed();
+            admission.countShed();
             response.refuse(Overflow.REFUSAL);
             return;
         }
         try {
             Request request = next.finish();
             Permit permit = new Permit(next.pass(), router.grantNeededFor(request)).require();
-            Call started = new Call(desk, client, permit, timeLeft(request, waited), channel::isWritable);
+            Call started = new Call(admission, client, permit, timeLeft(request, waited), channel::isWritable);
             if (!request.path().equals(AdminRoutes.STATUS)) started.admit(request.bodyBytes());
             call = started;
             router.dispatch(request, started, response);

@@ -1,6 +1,6 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.call.Call;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;

@@ -1,6 +1,6 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.Budget;
+import io.kestrel.gateway.call.Budget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;

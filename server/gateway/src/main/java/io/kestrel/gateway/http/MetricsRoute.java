@@ -1,23 +1,23 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.metrics.Metrics;
 import io.kestrel.node.Administration;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /metrics}, ready or not. */
 final class MetricsRoute {
-    private final Desk desk;
+    private final AdmissionControl admission;
     private final Administration admin;
     private @Nullable Metrics metrics;
 
-    private MetricsRoute(Desk desk, Administration admin) {
-        this.desk = desk;
+    private MetricsRoute(AdmissionControl admission, Administration admin) {
+        this.admission = admission;
         this.admin = admin;
     }
 
-    static Route of(Desk desk, Administration admin) {
-        var route = new MetricsRoute(desk, admin);
+    static Route of(AdmissionControl admission, Administration admin) {
+        var route = new MetricsRoute(admission, admin);
         return Route.get(
                 "/metrics",
                 (_, _, response) ->
@@ -25,7 +25,7 @@ final class MetricsRoute {
     }
 
     private synchronized Metrics metrics() {
-        if (metrics == null) metrics = new Metrics(desk, admin);
+        if (metrics == null) metrics = new Metrics(admission, admin);
         return metrics;
     }
 }

@@ -1,7 +1,7 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.Desk;
-import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -40,11 +40,11 @@ final class Overflow extends ChannelInboundHandlerAdapter {
         }
     };
 
-    private final Desk desk;
+    private final AdmissionControl admission;
     private boolean refused;
 
-    Overflow(Desk desk) {
-        this.desk = desk;
+    Overflow(AdmissionControl admission) {
+        this.admission = admission;
     }
 
     /** Whether to refuse a request that has waited this long. Call it once for each, on its loop. */
@@ -65,7 +65,7 @@ final class Overflow extends ChannelInboundHandlerAdapter {
         bytes.release();
         if (refused) return;
         refused = true;
-        desk.countShed();
+        admission.countShed();
         context.writeAndFlush(Unpooled.wrappedBuffer(WHOLE_REFUSAL)).addListener(ChannelFutureListener.CLOSE);
     }
 

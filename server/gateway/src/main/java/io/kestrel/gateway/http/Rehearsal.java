@@ -2,7 +2,7 @@ package io.kestrel.gateway.http;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;

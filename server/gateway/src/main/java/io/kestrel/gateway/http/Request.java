@@ -1,7 +1,7 @@
 package io.kestrel.gateway.http;
 
 import com.google.protobuf.ByteString;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.netty.handler.codec.http.HttpMethod;
@@ -64,7 +64,7 @@ final class Request {
     Duration timeout() {
         String text = raw(TIMEOUT);
         long millis = text == null ? 0 : wholeNumber(TIMEOUT, text);
-        return millis == 0 ? Desk.DEFAULT_TIMEOUT : Duration.ofMillis(millis);
+        return millis == 0 ? AdmissionControl.DEFAULT_TIMEOUT : Duration.ofMillis(millis);
     }
 
     String header(String name) {

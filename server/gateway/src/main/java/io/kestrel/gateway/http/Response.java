@@ -1,6 +1,6 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.call.Call;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -1,7 +1,7 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.call.Call;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;

@@ -1,8 +1,8 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Pass;
-import io.kestrel.gateway.door.Budget;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Budget;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.node.Heap;
@@ -30,14 +30,14 @@ final class Upload {
     private @Nullable RuntimeException rejection;
     private @Nullable Pass pass;
     /** Set once the body is known to be more than this node can hold. */
-    private @Nullable JsonScale scale;
+    private @Nullable JsonSizeEstimator estimator;
 
     Upload(HttpRequest head, Budget.Share share) {
         this.head = head;
         this.share = share;
         long declaredBytes = HttpUtil.getContentLength(head, 0L);
         if (declaredBytes > LARGEST_BODY_BYTES) rejection = tooLarge();
-        else if (!Heap.hasRoomFor(declaredBytes)) scale = new JsonScale();
+        else if (!Heap.hasRoomFor(declaredBytes)) estimator = new JsonSizeEstimator();
     }
 
     HttpRequest head() {
@@ -68,23 +68,23 @@ final class Upload {
         release();
         if (receivedBytes > LARGEST_BODY_BYTES) {
             reject(tooLarge());
-        } else if (scale != null || !Heap.hasRoomFor(receivedBytes)) {
+        } else if (estimator != null || !Heap.hasRoomFor(receivedBytes)) {
             weigh(content);
         } else if (share.tryHold(receivedBytes)) {
             heldBytes = receivedBytes;
             content.readBytes(body, content.readableBytes());
         } else {
-            reject(Desk.overloaded());
+            reject(AdmissionControl.overloaded());
         }
     }
 
     private void weigh(ByteBuf content) {
-        if (scale == null) {
-            scale = new JsonScale();
-            scale.add(Unpooled.wrappedBuffer(body.toByteArray()));
+        if (estimator == null) {
+            estimator = new JsonSizeEstimator();
+            estimator.add(Unpooled.wrappedBuffer(body.toByteArray()));
             body = new ByteArrayOutputStream(0);
         }
-        scale.add(content);
+        estimator.add(content);
     }
 
     void reject(RuntimeException reason) {
@@ -97,7 +97,7 @@ final class Upload {
     Request finish() {
         release();
         if (rejection != null) throw rejection;
-        if (scale != null) throw scale.verdict();
+        if (estimator != null) throw estimator.verdict();
         return new Request(head, body.toByteArray());
     }
 

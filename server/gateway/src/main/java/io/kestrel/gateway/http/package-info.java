@@ -1,2 +1,2 @@
-/** The HTTP and JSON door. */
+/** The HTTP and JSON server. */
 package io.kestrel.gateway.http;

@@ -1,6 +1,6 @@
 package io.kestrel.gateway.metrics;
 
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.Administration;
@@ -28,15 +28,15 @@ public final class Metrics {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final Desk desk;
+    private final AdmissionControl admission;
     private final Administration admin;
     private Figures figures;
     private Administration.DiskSpace disk;
 
-    public Metrics(Desk desk, Administration admin) {
-        this.desk = desk;
+    public Metrics(AdmissionControl admission, Administration admin) {
+        this.admission = admission;
         this.admin = admin;
-        figures = new Figures(desk.store().status());
+        figures = new Figures(admission.store().status());
         disk = admin.diskSpace();
         addTraffic();
         addReplication();
@@ -46,7 +46,7 @@ public final class Metrics {
 
     /** Blocks. */
     public synchronized byte[] scrape() {
-        figures = new Figures(desk.store().status());
+        figures = new Figures(admission.store().status());
         disk = admin.diskSpace();
         return registry.scrape().getBytes(StandardCharsets.UTF_8);
     }
@@ -79,9 +79,9 @@ public final class Metrics {
         counter(
                 "requests_shed",
                 "Requests refused unread, since their connection had too much waiting or in flight",
-                desk::shed);
+                admission::shed);
         gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
-        gauge("in_flight_bytes", "Held by requests and unwritten answers", desk::bytesInFlight);
+        gauge("in_flight_bytes", "Held by requests and unwritten answers", admission::bytesInFlight);
         gauge("append_queue_bytes", "Appends that wait for the sequencer", detail("waitingAppendBytes"));
     }
 

@@ -26,7 +26,7 @@ record Tracking(String source, long position) {
         return stored.event().type().equals(RESERVED);
     }
 
-    /** Null also if an entry written through another door only looks like ours. */
+    /** Null also if an entry written through another protocol only looks like ours. */
     static @Nullable Tracking on(Event event) {
         String entry = event.metadata().getOrDefault(RESERVED, "");
         int colon = entry.indexOf(':');

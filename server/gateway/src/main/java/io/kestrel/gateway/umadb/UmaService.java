@@ -1,9 +1,9 @@
 package io.kestrel.gateway.umadb;
 
 import io.grpc.ServerServiceDefinition;
-import io.kestrel.gateway.door.Call;
-import io.kestrel.gateway.door.Desk;
-import io.kestrel.gateway.grpc.Pieces;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.grpc.PageSplitter;
 import io.kestrel.gateway.grpc.Service;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 public final class UmaService {
     private UmaService() {}
 
-    public static ServerServiceDefinition bind(Desk desk) {
-        return new Service(DCBGrpc.getServiceDescriptor(), desk, UmaWire::toStatus)
+    public static ServerServiceDefinition bind(AdmissionControl admission) {
+        return new Service(DCBGrpc.getServiceDescriptor(), admission, UmaWire::toStatus)
                 .unary(
                         DCBGrpc.getAppendMethod(),
                         (request, call) -> Uma.AppendResponse.newBuilder()
@@ -95,7 +95,7 @@ public final class UmaService {
     private static void inBatches(List<StoredEvent> events, int batchSize, Consumer<List<Uma.SequencedEvent>> sink) {
         int most = batchSize > 0 ? Math.min(batchSize, events.size()) : events.size();
         for (int from = 0; from < events.size(); from += most) {
-            Pieces.split(
+            PageSplitter.split(
                     events.subList(from, Math.min(events.size(), from + most)),
                     (piece, _) ->
                             sink.accept(piece.stream().map(UmaWire::sequenced).toList()));

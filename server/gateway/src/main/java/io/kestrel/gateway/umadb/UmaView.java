@@ -1,6 +1,6 @@
 package io.kestrel.gateway.umadb;
 
-import io.kestrel.gateway.door.Call;
+import io.kestrel.gateway.call.Call;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;

@@ -5,7 +5,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.ProtoUtils;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
@@ -98,7 +98,7 @@ final class UmaWire {
 
     static StatusRuntimeException toStatus(RuntimeException failure) {
         if (failure instanceof StatusRuntimeException status) return status;
-        RuntimeException reason = Desk.explain(failure);
+        RuntimeException reason = AdmissionControl.explain(failure);
         String message = String.valueOf(reason.getMessage());
         return reason instanceof InvalidRequestException
                 ? error(Status.INVALID_ARGUMENT, Uma.ErrorResponse.Kind.INVALID_ARGUMENT, message)

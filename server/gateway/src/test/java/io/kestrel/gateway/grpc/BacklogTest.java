@@ -2,7 +2,7 @@ package io.kestrel.gateway.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.gateway.door.Budget;
+import io.kestrel.gateway.call.Budget;
 import io.kestrel.protocol.Wire;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
@@ -111,6 +111,6 @@ class BacklogTest {
                 .addAllRequests(Collections.nCopies(requests, REQUEST))
                 .build()
                 .toByteArray();
-        backlog.add(new Envelope(message), message.length, null, nowNanos);
+        backlog.add(new RequestsReader(message), message.length, null, nowNanos);
     }
 }

@@ -61,7 +61,7 @@ class ProtobufFuzzTest {
                 .setRead(ToWire.read(Read.of(Selection.latest(QUERY)).with(Consistency.ANY)));
 
         Mutator.fuzz(List.of(message.build().toByteArray()), FRAGMENTS, input -> {
-            var envelope = new Envelope(input);
+            var envelope = new RequestsReader(input);
             List<Wire.Request> requests = new ArrayList<>();
             while (envelope.hasNext()) {
                 envelope.advance();
@@ -92,9 +92,9 @@ class ProtobufFuzzTest {
             assertThat(PlainRequest.tryRead(request, 0, request.length)).isNotNull();
 
         Mutator.fuzz(requests, FRAGMENTS, input -> {
-            Request plain = PlainRequest.tryRead(input, 0, input.length);
+            ExchangeRequest plain = PlainRequest.tryRead(input, 0, input.length);
             if (plain == null) throw InvalidRequestException.malformed("request", "is left to the generated parser");
-            assertThatCode(() -> assertThat(plain).isEqualTo(Request.of(Wire.Request.parseFrom(input))))
+            assertThatCode(() -> assertThat(plain).isEqualTo(ExchangeRequest.of(Wire.Request.parseFrom(input))))
                     .doesNotThrowAnyException();
         });
     }
@@ -108,7 +108,7 @@ class ProtobufFuzzTest {
                 .toByteString();
         Mutator.fuzz(List.of(ToWire.append(APPEND).toByteArray()), FRAGMENTS, input -> {
             byte[] padded = padding.concat(ByteString.copyFrom(input)).toByteArray();
-            FromWire.append(Decoder.parse(Wire.Append.getDefaultInstance(), padded, 0, padded.length));
+            FromWire.append(RequestParser.parse(Wire.Append.getDefaultInstance(), padded, 0, padded.length));
         });
     }
 

@@ -2,7 +2,7 @@ package io.kestrel.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.gateway.door.Budget;
+import io.kestrel.gateway.call.Budget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;

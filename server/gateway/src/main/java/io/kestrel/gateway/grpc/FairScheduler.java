@@ -12,13 +12,13 @@ import java.util.function.BooleanSupplier;
  * sockets between shifts. So however much is asked of it, answers keep leaving, and the excess gathers in each
  * stream's {@link Backlog}, where its age is known, and not in the kernel.
  */
-final class Rota {
+final class FairScheduler {
     // A pass over hundreds of sockets costs much the same whatever they hold, so it may take only a fifth of the time.
     private static final int SHIFT_PER_BREAK = 4;
     private static final long SHORTEST_SHIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long LONGEST_SHIFT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final FastThreadLocal<Rota> OF_THIS_LOOP = new FastThreadLocal<>();
+    private static final FastThreadLocal<FairScheduler> OF_THIS_LOOP = new FastThreadLocal<>();
 
     private final EventExecutor loop;
     private final Queue<BooleanSupplier> line = new ArrayDeque<>();
@@ -26,13 +26,13 @@ final class Rota {
     private boolean due;
     private long dueSinceNanos;
 
-    private Rota(EventExecutor loop) {
+    private FairScheduler(EventExecutor loop) {
         this.loop = loop;
     }
 
     /** To be called on that loop. */
-    static Rota of(EventExecutor loop) {
-        if (!OF_THIS_LOOP.isSet()) OF_THIS_LOOP.set(new Rota(loop));
+    static FairScheduler of(EventExecutor loop) {
+        if (!OF_THIS_LOOP.isSet()) OF_THIS_LOOP.set(new FairScheduler(loop));
         return OF_THIS_LOOP.get();
     }
 

@@ -1,18 +1,18 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.door.Scale;
-import io.kestrel.gateway.door.Scale.Part;
+import io.kestrel.gateway.call.SizeEstimator;
+import io.kestrel.gateway.call.SizeEstimator.Part;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Puts the events of a JSON body on a {@link Scale} as its bytes pass, and keeps none of them. A parser would hold each
+ * Puts the events of a JSON body on a {@link SizeEstimator} as its bytes pass, and keeps none of them. A parser would hold each
  * string whole. What this makes of a body that is not JSON does not matter, since that is Invalid anyway.
  */
-final class JsonScale {
+final class JsonSizeEstimator {
     private static final int LONGEST_FIELD = "dataBase64".length();
     private static final int OUTSIDE = Integer.MAX_VALUE;
 
-    private final Scale scale = new Scale();
+    private final SizeEstimator estimator = new SizeEstimator();
     private int depth;
     /** The depth inside an event, while a list of events is open. */
     private int eventDepth = OUTSIDE;
@@ -40,7 +40,7 @@ final class JsonScale {
     }
 
     RuntimeException verdict() {
-        return scale.verdict();
+        return estimator.verdict();
     }
 
     private void readStructure(byte next) {
@@ -59,7 +59,7 @@ final class JsonScale {
             }
             case '}', ']' -> {
                 weighString();
-                if (depth == eventDepth) scale.endEvent();
+                if (depth == eventDepth) estimator.endEvent();
                 if (depth-- < eventDepth) eventDepth = OUTSIDE;
             }
             default -> {}
@@ -106,11 +106,11 @@ final class JsonScale {
         unweighed = false;
         if (depth < eventDepth) return;
         switch (field) {
-            case "type" -> scale.add(Part.TYPE, 0, bytes);
-            case "data" -> scale.add(Part.DATA, 0, bytes);
-            case "dataBase64" -> scale.add(Part.DATA, 0, (bytes - padding) * 3 / 4);
-            case "tags" -> scale.add(Part.TAG, asciiHash, bytes);
-            case "metadata" -> scale.add(Part.METADATA, metadataStrings++, bytes);
+            case "type" -> estimator.add(Part.TYPE, 0, bytes);
+            case "data" -> estimator.add(Part.DATA, 0, bytes);
+            case "dataBase64" -> estimator.add(Part.DATA, 0, (bytes - padding) * 3 / 4);
+            case "tags" -> estimator.add(Part.TAG, asciiHash, bytes);
+            case "metadata" -> estimator.add(Part.METADATA, metadataStrings++, bytes);
             default -> {}
         }
     }

@@ -3,8 +3,8 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.access.Entrance;
 import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.access.Tokens;
-import io.kestrel.gateway.door.Desk;
-import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Transport;
 import io.kestrel.node.Administration;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Listens for HTTP. */
-public final class HttpDoor implements AutoCloseable {
+public final class HttpServer implements AutoCloseable {
     /** A subscription's query travels in its URL. */
     private static final int LONGEST_URL_BYTES = 256 << 10;
 
@@ -29,21 +29,25 @@ public final class HttpDoor implements AutoCloseable {
 
     private final Channel listener;
 
-    private HttpDoor(Channel listener) {
+    private HttpServer(Channel listener) {
         this.listener = listener;
     }
 
-    public static HttpDoor open(
-            InetSocketAddress address, Transport transport, Entrance entrance, Desk desk, Administration admin) {
+    public static HttpServer open(
+            InetSocketAddress address,
+            Transport transport,
+            Entrance entrance,
+            AdmissionControl admission,
+            Administration admin) {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
-        routes.addAll(AdminRoutes.all(desk.store(), admin));
+        routes.addAll(AdminRoutes.all(admission.store(), admin));
         routes.addAll(DcbRoutes.all());
         routes.add(OpenApi.route());
-        routes.add(MetricsRoute.of(desk, admin));
+        routes.add(MetricsRoute.of(admission, admin));
         routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);
         var open = new Entrance(entrance.lobby(), null, Tokens.notAskedFor());
-        Rehearsal.run(transport, channel -> equip(channel, open, desk, router));
+        Rehearsal.run(transport, channel -> equip(channel, open, admission, router));
         ServerBootstrap server = new ServerBootstrap()
                 .group(transport.acceptor(), transport.loops())
                 .channelFactory(transport.listeners(entrance.lobby()))
@@ -52,28 +56,28 @@ public final class HttpDoor implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        equip(channel, entrance, desk, router);
+                        equip(channel, entrance, admission, router);
                     }
                 });
-        return new HttpDoor(Transport.bind("HTTP", address, () -> {
+        return new HttpServer(Transport.bind("HTTP", address, () -> {
             ChannelFuture bound = server.bind(address).awaitUninterruptibly();
             if (!bound.isSuccess()) throw new IOException(bound.cause());
             return bound.channel();
         }));
     }
 
-    private static void equip(Channel channel, Entrance entrance, Desk desk, Router router) {
+    private static void equip(Channel channel, Entrance entrance, AdmissionControl admission, Router router) {
         ServerTls tls = entrance.tls();
         if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
         var limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(LONGEST_URL_BYTES)
                 .setMaxHeaderSize(LONGEST_HEADERS_BYTES)
                 .setMaxChunkSize(64 << 10);
-        var connection = new Connection(channel, entrance, desk, router);
+        var connection = new Connection(channel, entrance, admission, router);
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        new Overflow(desk),
+                        new Overflow(admission),
                         connection.headMeter(),
                         new HttpServerCodec(limits),
                         connection);

@@ -1,4 +1,4 @@
-package io.kestrel.gateway.door;
+package io.kestrel.gateway.call;
 
 import static io.kestrel.model.Invariants.check;
 
@@ -44,13 +44,13 @@ public final class Call {
     private static final long RESEND_NANOS = 20_000_000;
     private static final long LONGEST_SILENCE_NANOS = 1_000_000_000;
 
-    private final Desk desk;
+    private final AdmissionControl admission;
     private final Client client;
     private final Permit permit;
     private final Caller caller;
     private final BooleanSupplier writable;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
-    private final AtomicLong admission = new AtomicLong();
+    private final AtomicLong charge = new AtomicLong();
     private volatile @Nullable Thread thread;
     private volatile boolean cutOff;
 
@@ -60,12 +60,13 @@ public final class Call {
     }
 
     /** @param timeout bounds the wait for an answer or for a head, but not the time that a stream may take */
-    public Call(Desk desk, Client client, Permit permit, Duration timeout, BooleanSupplier writable) {
-        this.desk = desk;
+    public Call(AdmissionControl admission, Client client, Permit permit, Duration timeout, BooleanSupplier writable) {
+        this.admission = admission;
         this.client = client;
         this.permit = permit;
         this.caller = Caller.within(
-                client.id(), timeout.compareTo(Desk.LONGEST_TIMEOUT) > 0 ? Desk.LONGEST_TIMEOUT : timeout);
+                client.id(),
+                timeout.compareTo(AdmissionControl.LONGEST_TIMEOUT) > 0 ? AdmissionControl.LONGEST_TIMEOUT : timeout);
         this.writable = writable;
     }
 
@@ -84,7 +85,7 @@ public final class Call {
     /** Charges the request to its connection until it is answered. To be called before {@link #start}. */
     public void admit(int requestBytes) {
         permit.require();
-        admission.set(desk.admit(client, requestBytes));
+        charge.set(admission.admit(client, requestBytes));
         ended.thenRun(this::dismiss);
     }
 
@@ -100,11 +101,11 @@ public final class Call {
     }
 
     public void requireHistory(@Nullable UUID pinned) {
-        desk.requireHistory(pinned);
+        admission.requireHistory(pinned);
     }
 
     public @Nullable UUID history() {
-        return desk.store().history();
+        return admission.store().history();
     }
 
     public AppendResult append(Append append) {
@@ -138,13 +139,13 @@ public final class Call {
 
     public ReadResult read(Read read) {
         Limits.validate(read);
-        ReadResult result = desk.store().read(read, caller).join();
+        ReadResult result = admission.store().read(read, caller).join();
         long bytes = result.matches().stream()
                 .mapToLong(matches -> PagePool.sizeOf(matches.events()))
                 .sum();
-        if (bytes > Desk.SMALL_ANSWER_BYTES) {
+        if (bytes > AdmissionControl.SMALL_ANSWER_BYTES) {
             dismiss();
-            if (!client.bytes().tryHold(bytes)) throw Desk.overloaded();
+            if (!client.bytes().tryHold(bytes)) throw AdmissionControl.overloaded();
             ended.thenRun(() -> client.bytes().release(bytes));
         }
         return result;
@@ -152,11 +153,11 @@ public final class Call {
 
     public KeyLookup lookUp(String key, Consistency consistency) {
         Limits.validateKey(key);
-        return desk.store().lookUp(key, consistency, caller).join();
+        return admission.store().lookUp(key, consistency, caller).join();
     }
 
     public Snapshot snapshot(Consistency consistency) {
-        return desk.store().snapshot(consistency, caller).join();
+        return admission.store().snapshot(consistency, caller).join();
     }
 
     /** A count in a stream, which may take longer than the call's timeout. */
@@ -209,10 +210,10 @@ public final class Call {
     public void subscribe(
             Query query, Position after, Runnable onOpen, Consumer<Delivery> sink, boolean sinkNeverBlocks) {
         Limits.validate(query);
-        if (!client.streams().tryHold(1)) throw Desk.overloaded();
+        if (!client.streams().tryHold(1)) throw AdmissionControl.overloaded();
         ended.thenRun(() -> client.streams().release(1));
         try (Subscription subscription =
-                        desk.store().subscribe(query, after, caller).join();
+                        admission.store().subscribe(query, after, caller).join();
                 PagePool.Slot slot = openSlot()) {
             // It is never answered, so a shutdown must not wait for it.
             dismiss();
@@ -252,7 +253,9 @@ public final class Call {
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {
-        return desk.append(group, caller).exceptionally(failure -> group.answerAll(Desk.unknownAfter(failure)));
+        return admission
+                .append(group, caller)
+                .exceptionally(failure -> group.answerAll(AdmissionControl.unknownAfter(failure)));
     }
 
     private PagePool.Slot openSlot() {
@@ -264,7 +267,7 @@ public final class Call {
             requireOpen();
             whileWaiting.run();
         };
-        return desk.pages().open(goOn, () -> {
+        return admission.pages().open(goOn, () -> {
             cutOff = true;
             wake();
         });
@@ -281,8 +284,8 @@ public final class Call {
     }
 
     private void dismiss() {
-        long charge = admission.getAndSet(0);
-        if (charge > 0) desk.dismiss(client, charge);
+        long held = charge.getAndSet(0);
+        if (held > 0) admission.dismiss(client, held);
     }
 
     private static boolean isOpen(AppendResult answer) {

@@ -6,7 +6,7 @@ import io.kestrel.model.StoredEvent;
 import java.util.List;
 
 /** Cuts a page of events into messages of a size that any client accepts. */
-public final class Pieces {
+public final class PageSplitter {
     /** Most gRPC clients accept 4 MiB a message unless they are told otherwise. */
     private static final int PIECE_BYTES = 1 << 20;
 
@@ -18,7 +18,7 @@ public final class Pieces {
         void accept(List<StoredEvent> piece, boolean last);
     }
 
-    private Pieces() {}
+    private PageSplitter() {}
 
     public static void split(List<StoredEvent> events, Sink sink) {
         int from = 0;

@@ -5,31 +5,31 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
-import io.kestrel.gateway.door.Scale;
-import io.kestrel.gateway.door.Scale.Part;
+import io.kestrel.gateway.call.SizeEstimator;
+import io.kestrel.gateway.call.SizeEstimator.Part;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Puts the events of a request on a {@link Scale} without building any of them. UmaDB's have the same shape as ours. */
-final class WireScale {
+/** Puts the events of a request on a {@link SizeEstimator} without building any of them. UmaDB's have the same shape as ours. */
+final class WireSizeEstimator {
     private final byte[] bytes;
     private final int offset;
     private final CodedInputStream in;
-    private Scale scale = new Scale();
+    private SizeEstimator estimator = new SizeEstimator();
 
-    private WireScale(byte[] bytes, int offset, int length) {
+    private WireSizeEstimator(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
         this.offset = offset;
         this.in = CodedInputStream.newInstance(bytes, offset, length);
     }
 
     static RuntimeException verdict(Message prototype, byte[] bytes, int offset, int length) {
-        var weighing = new WireScale(bytes, offset, length);
+        var weighing = new WireSizeEstimator(bytes, offset, length);
         try {
             weighing.walk(prototype.getDescriptorForType());
-            return weighing.scale.verdict();
+            return weighing.estimator.verdict();
         } catch (IOException e) {
-            return Decoder.malformed(prototype, e);
+            return RequestParser.malformed(prototype, e);
         }
     }
 
@@ -42,22 +42,23 @@ final class WireScale {
                 continue;
             }
             // A later call in the same request replaces the earlier one.
-            if (field.getRealContainingOneof() != null && type.getName().equals("Request")) scale = new Scale();
+            if (field.getRealContainingOneof() != null && type.getName().equals("Request"))
+                estimator = new SizeEstimator();
             int outer = in.pushLimit(in.readRawVarint32());
             if (isEvent) weigh(field.getName());
             else if (field.getType() == FieldDescriptor.Type.MESSAGE) walk(field.getMessageType());
             in.skipRawBytes(in.getBytesUntilLimit());
             in.popLimit(outer);
         }
-        if (isEvent) scale.endEvent();
+        if (isEvent) estimator.endEvent();
     }
 
     private void weigh(String field) throws IOException {
         int length = in.getBytesUntilLimit();
         switch (field) {
-            case "type", "event_type" -> scale.add(Part.TYPE, 0, length);
-            case "data" -> scale.add(Part.DATA, 0, length);
-            case "tags" -> scale.add(Part.TAG, hashOfNext(length), length);
+            case "type", "event_type" -> estimator.add(Part.TYPE, 0, length);
+            case "data" -> estimator.add(Part.DATA, 0, length);
+            case "tags" -> estimator.add(Part.TAG, hashOfNext(length), length);
             case "metadata" -> weighEntry();
             default -> {}
         }
@@ -81,7 +82,7 @@ final class WireScale {
                 valueBytes = length;
             }
         }
-        scale.add(Part.METADATA, nameHash, (long) nameBytes + valueBytes);
+        estimator.add(Part.METADATA, nameHash, (long) nameBytes + valueBytes);
     }
 
     private int hashOfNext(int length) {

@@ -1,4 +1,4 @@
-package io.kestrel.gateway.door;
+package io.kestrel.gateway.call;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.gateway.access.Lobby;
@@ -31,7 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** The event loops of one door: epoll where its native library loads, and NIO elsewhere. */
+/** The event loops of one server: epoll where its native library loads, and NIO elsewhere. */
 public final class Transport implements AutoCloseable {
     /** All application servers reconnect at once after a failure. */
     public static final int BACKLOG = 4096;
@@ -112,8 +112,8 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Tries for a moment, because a process that was just killed may still hold the port. */
-    public static <T> T bind(String door, InetSocketAddress address, Binding<T> binding) {
-        String flag = "--" + door.toLowerCase(Locale.ROOT);
+    public static <T> T bind(String protocol, InetSocketAddress address, Binding<T> binding) {
+        String flag = "--" + protocol.toLowerCase(Locale.ROOT);
         if (address.isUnresolved()) {
             throw new StartupException("The host %s is unknown. Correct %s.".formatted(address.getHostString(), flag));
         }
@@ -129,7 +129,12 @@ public final class Transport implements AutoCloseable {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 throw new StartupException(
                         "Cannot listen for %s on %s:%d (%s). If the port is in use, stop the program that holds it; or choose another address with %s."
-                                .formatted(door, address.getHostString(), address.getPort(), reason.getMessage(), flag),
+                                .formatted(
+                                        protocol,
+                                        address.getHostString(),
+                                        address.getPort(),
+                                        reason.getMessage(),
+                                        flag),
                         e);
             }
         }

@@ -12,10 +12,10 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.kestrel.gateway.access.Entrance;
 import io.kestrel.gateway.access.ServerTls;
-import io.kestrel.gateway.door.Client;
-import io.kestrel.gateway.door.DeclinedException;
-import io.kestrel.gateway.door.Desk;
-import io.kestrel.gateway.door.Transport;
+import io.kestrel.gateway.call.AdminRejectedException;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Client;
+import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.Administration;
@@ -35,7 +35,7 @@ import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for gRPC. */
-public final class GrpcDoor implements AutoCloseable {
+public final class GrpcServer implements AutoCloseable {
     private static final Attributes.Key<Client> CLIENT = Attributes.Key.create("kestrel-client");
     /** Fixed, because gRPC's self-tuning window costs a ping and its answer for nearly every small message. */
     private static final int WINDOW_BYTES = 2 << 20;
@@ -55,26 +55,26 @@ public final class GrpcDoor implements AutoCloseable {
 
     private final Server server;
 
-    private GrpcDoor(Server server) {
+    private GrpcServer(Server server) {
         this.server = server;
     }
 
     /** @param guest a service that speaks another store's protocol */
-    public static GrpcDoor open(
+    public static GrpcServer open(
             InetSocketAddress address,
             Transport transport,
             Entrance entrance,
-            Desk desk,
+            AdmissionControl admission,
             Administration admin,
             ServerServiceDefinition guest) {
         List<ServerServiceDefinition> services = List.of(
-                StoreService.bind(desk, transport),
-                AdminService.bind(desk, admin),
-                HealthService.bind(desk),
+                StoreService.bind(admission, transport),
+                AdminService.bind(admission, admin),
+                HealthService.bind(admission),
                 ProtoReflectionServiceV1.newInstance().bindService(),
                 guest);
         ServerTls tls = entrance.tls();
-        return new GrpcDoor(Transport.bind(
+        return new GrpcServer(Transport.bind(
                 "gRPC",
                 address,
                 () -> NettyServerBuilder.forAddress(address)
@@ -98,7 +98,7 @@ public final class GrpcDoor implements AutoCloseable {
                             @Override
                             public Attributes transportReady(Attributes attributes) {
                                 return attributes.toBuilder()
-                                        .set(CLIENT, desk.newClient())
+                                        .set(CLIENT, admission.newClient())
                                         .build();
                             }
                         })
@@ -140,12 +140,12 @@ public final class GrpcDoor implements AutoCloseable {
     }
 
     static StatusRuntimeException toStatus(RuntimeException failure) {
-        if (failure instanceof DeclinedException) {
+        if (failure instanceof AdminRejectedException) {
             return Status.FAILED_PRECONDITION
                     .withDescription(failure.getMessage())
                     .asRuntimeException();
         }
-        RuntimeException reason = Desk.explain(failure);
+        RuntimeException reason = AdmissionControl.explain(failure);
         return reason instanceof InvalidRequestException invalid
                 ? CallErrors.toStatus(invalid)
                 : CallErrors.toStatus((UnavailableException) reason);

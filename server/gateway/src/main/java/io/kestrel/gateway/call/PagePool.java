@@ -1,4 +1,4 @@
-package io.kestrel.gateway.door;
+package io.kestrel.gateway.call;
 
 import static io.kestrel.model.Invariants.check;
 

@@ -1,6 +1,6 @@
 package io.kestrel.gateway.grpc;
 
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * One request on an Exchange stream, from its arrival to its reply. The node's threads only leave the outcome here;
  * the connection's event loop turns it into a reply.
  */
-final class Ticket implements BiConsumer<Object, Throwable> {
-    private final Consumer<Ticket> onDone;
+final class PendingRequest implements BiConsumer<Object, Throwable> {
+    private final Consumer<PendingRequest> onDone;
     private final long id;
     private final long charge;
     private final boolean isAppend;
@@ -39,9 +39,9 @@ final class Ticket implements BiConsumer<Object, Throwable> {
     private @Nullable Object result;
     private @Nullable Throwable failure;
 
-    Ticket(Request request, long charge, Consumer<Ticket> onDone) {
+    PendingRequest(ExchangeRequest request, long charge, Consumer<PendingRequest> onDone) {
         this.id = request.id();
-        this.isAppend = request.ask() instanceof Request.Appending;
+        this.isAppend = request.ask() instanceof ExchangeRequest.Appending;
         this.charge = charge;
         this.onDone = onDone;
     }
@@ -51,22 +51,22 @@ final class Ticket implements BiConsumer<Object, Throwable> {
     }
 
     /** Throws only if the request has not reached the store. */
-    CompletableFuture<?> submit(Request request, Desk desk, Caller caller) {
+    CompletableFuture<?> submit(ExchangeRequest request, AdmissionControl admission, Caller caller) {
         return switch (request.ask()) {
-            case Request.Appending appending -> {
+            case ExchangeRequest.Appending appending -> {
                 Group group = appending.group();
                 if (appending.lone()) Limits.validate(group.members().getFirst());
                 else Limits.validate(group);
                 noteMembers(appending);
-                yield desk.append(group, caller);
+                yield admission.append(group, caller);
             }
-            case Request.Reading(Read read) -> {
+            case ExchangeRequest.Reading(Read read) -> {
                 Limits.validate(read);
-                yield desk.store().read(read, caller);
+                yield admission.store().read(read, caller);
             }
-            case Request.LookingUp(String key, Consistency consistency) -> {
+            case ExchangeRequest.LookingUp(String key, Consistency consistency) -> {
                 Limits.validateKey(key);
-                yield desk.store().lookUp(key, consistency, caller);
+                yield admission.store().lookUp(key, consistency, caller);
             }
         };
     }
@@ -99,18 +99,18 @@ final class Ticket implements BiConsumer<Object, Throwable> {
 
     /** For when there is no room for the whole reply. A read can be refused, but an append's answer stands. */
     Wire.Reply shortReply() {
-        return isAppend ? appendReply(false) : rejection(id, Desk.overloaded());
+        return isAppend ? appendReply(false) : rejection(id, AdmissionControl.overloaded());
     }
 
     static Wire.Reply rejection(long id, Throwable failure) {
         var reply = Wire.Reply.newBuilder().setId(id);
-        RuntimeException reason = Desk.explain(failure);
+        RuntimeException reason = AdmissionControl.explain(failure);
         if (reason instanceof InvalidRequestException invalid) reply.setInvalid(ToWire.invalid(invalid.answer()));
         else reply.setRefused(ToWire.refused(((UnavailableException) reason).asRefusal()));
         return reply.build();
     }
 
-    private void noteMembers(Request.Appending appending) {
+    private void noteMembers(ExchangeRequest.Appending appending) {
         lone = appending.lone();
         members = appending.group().members().size();
         if (appending.keyless().isEmpty()) return;
@@ -122,7 +122,7 @@ final class Ticket implements BiConsumer<Object, Throwable> {
     private Wire.Reply appendReply(boolean withMissed) {
         List<?> answers = failure == null
                 ? (List<?>) Objects.requireNonNull(result)
-                : Collections.nCopies(members, Desk.unknownAfter(failure));
+                : Collections.nCopies(members, AdmissionControl.unknownAfter(failure));
         var reply = Wire.Reply.newBuilder().setId(id);
         if (lone) return reply.setAppend(answer(answers, 0, withMissed)).build();
         var group = Wire.GroupResult.newBuilder();

@@ -1,4 +1,4 @@
-package io.kestrel.gateway.door;
+package io.kestrel.gateway.call;
 
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -10,7 +10,7 @@ import java.util.Map;
  * Weighs the events of a request that is too large for this node to decode, to learn whether any node would take it.
  * Invalid is final, and a copy of a legal request may have committed through a larger node. So it never weighs too much.
  */
-public final class Scale {
+public final class SizeEstimator {
     private static final int MOST_PARTS = 2 + Limits.TAGS_PER_EVENT + 2 * Limits.METADATA_ENTRIES;
 
     public enum Part {

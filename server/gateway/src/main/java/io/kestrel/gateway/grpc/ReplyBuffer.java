@@ -1,8 +1,8 @@
 package io.kestrel.gateway.grpc;
 
 import io.grpc.ServerCall;
-import io.kestrel.gateway.door.Budget;
-import io.kestrel.gateway.door.Desk;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Budget;
 import io.kestrel.model.Member;
 import io.kestrel.node.EventStore;
 import io.kestrel.node.Presence;
@@ -14,7 +14,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the replies of one Exchange stream into as few messages as it can. Only its event loop touches it. */
-final class Outbox {
+final class ReplyBuffer {
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final long MEMBERS_CHECK_NANOS = 50_000_000;
 
@@ -31,7 +31,7 @@ final class Outbox {
     private List<Member> members;
     private long membersCheckedNanos = System.nanoTime();
 
-    Outbox(ServerCall<byte[], Encoded> call, EventStore store, String nodeId, Budget.Share share) {
+    ReplyBuffer(ServerCall<byte[], Encoded> call, EventStore store, String nodeId, Budget.Share share) {
         this.call = call;
         this.store = store;
         this.nodeId = nodeId;
@@ -40,22 +40,22 @@ final class Outbox {
     }
 
     /** A large reply is charged to the connection until it has been written, so a slow reader cannot pile them up. */
-    void add(Ticket ticket) {
+    void add(PendingRequest pending) {
         RepliesMessage replies = message();
         int before = replies.sizeBytes();
-        ticket.writeReply(replies);
+        pending.writeReply(replies);
         int bytes = replies.sizeBytes() - before;
         if (before > 0 && before + bytes > MESSAGE_BYTES) {
             // A large reply travels alone, so that no message is much larger than the largest reply.
             replies.cutTo(before);
             flush();
-            add(ticket);
-        } else if (bytes > Desk.SMALL_ANSWER_BYTES || !call.isReady()) {
+            add(pending);
+        } else if (bytes > AdmissionControl.SMALL_ANSWER_BYTES || !call.isReady()) {
             if (share.tryHold(bytes)) {
                 heldBytes += bytes;
             } else {
                 replies.cutTo(before);
-                replies.add(ticket.shortReply());
+                replies.add(pending.shortReply());
             }
         }
         if (message().sizeBytes() >= MESSAGE_BYTES) flush();

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** A gateway on real sockets in front of a {@link MemoryStore}. Every test must give back all the memory it was charged. */
 @Timeout(120)
-abstract class DoorTest {
+abstract class GatewayTest {
     static final long BUDGET_BYTES = 32 << 20;
     static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     static final ObjectMapper JSON = new ObjectMapper();

@@ -15,7 +15,7 @@ import java.util.Set;
  *
  * @param timeoutMillis 0 for the default
  */
-record Request(long id, long timeoutMillis, Ask ask) {
+record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
     sealed interface Ask {}
 
     /**
@@ -28,9 +28,9 @@ record Request(long id, long timeoutMillis, Ask ask) {
 
     record LookingUp(String key, Consistency consistency) implements Ask {}
 
-    static Request of(Wire.Request wire) {
+    static ExchangeRequest of(Wire.Request wire) {
         FromWire.requireKnownFields(wire);
-        return new Request(wire.getId(), Integer.toUnsignedLong(wire.getTimeoutMillis()), askOf(wire));
+        return new ExchangeRequest(wire.getId(), Integer.toUnsignedLong(wire.getTimeoutMillis()), askOf(wire));
     }
 
     private static Ask askOf(Wire.Request wire) {

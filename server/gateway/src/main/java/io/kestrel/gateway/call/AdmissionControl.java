@@ -1,4 +1,4 @@
-package io.kestrel.gateway.door;
+package io.kestrel.gateway.call;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The node as both doors see it, with the rules for letting a request in. */
-public final class Desk {
+/** The node as both servers see it, with the rules for letting a request in. */
+public final class AdmissionControl {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
     /** Longer timeouts are cut to this, which also keeps deadlines from overflowing. */
     public static final Duration LONGEST_TIMEOUT = Duration.ofHours(1);
@@ -32,7 +32,7 @@ public final class Desk {
     private static final int BYTES_PER_STREAM = 16 << 10;
     private static final int BYTES_PER_CALL = 2 << 10;
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
-    private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+    private static final Logger LOG = LoggerFactory.getLogger(AdmissionControl.class);
 
     private final EventStore store;
     private final Budget arriving;
@@ -46,7 +46,7 @@ public final class Desk {
     private final LongAdder shed = new LongAdder();
     private volatile boolean closing;
 
-    public Desk(EventStore store, long bytesInFlight) {
+    public AdmissionControl(EventStore store, long bytesInFlight) {
         this.store = store;
         this.arriving = new Budget(bytesInFlight);
         this.backlog = new Budget(bytesInFlight / 2);
@@ -74,7 +74,7 @@ public final class Desk {
                 calls.newShare());
     }
 
-    /** How many requests the doors have refused for overload. */
+    /** How many requests the servers have refused for overload. */
     public long shed() {
         return shed.sum();
     }

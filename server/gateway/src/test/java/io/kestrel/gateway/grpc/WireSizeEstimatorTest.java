@@ -11,7 +11,7 @@ import io.kestrel.protocol.Wire;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class WireScaleTest {
+class WireSizeEstimatorTest {
     @Test
     void theLargestLegalAppendIsOnlyRefusedAndOneByteMoreIsInvalid() {
         Wire.Append largest = appendOf(Limits.APPEND_BYTES);
@@ -36,6 +36,6 @@ class WireScaleTest {
     private static RuntimeException verdict(Wire.Append append) {
         ByteString request = Wire.Request.newBuilder().setAppend(append).build().toByteString();
         byte[] amidOthers = ByteString.copyFromUtf8("abc").concat(request).toByteArray();
-        return WireScale.verdict(Wire.Request.getDefaultInstance(), amidOthers, 3, request.size());
+        return WireSizeEstimator.verdict(Wire.Request.getDefaultInstance(), amidOthers, 3, request.size());
     }
 }

@@ -1,4 +1,4 @@
-package io.kestrel.gateway.door;
+package io.kestrel.gateway.call;
 
 import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** An operator's request that the cluster will not carry out as it stands. The message says what to do. */
-public final class DeclinedException extends RuntimeException {
+public final class AdminRejectedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private DeclinedException(Throwable cause) {
+    private AdminRejectedException(Throwable cause) {
         super(cause.getMessage(), cause);
     }
 
@@ -22,7 +22,7 @@ public final class DeclinedException extends RuntimeException {
             Throwable cause = Causes.unwrap(e);
             if (cause instanceof UnavailableException unavailable) throw unavailable;
             if (cause instanceof InvalidRequestException invalid) throw invalid;
-            throw new DeclinedException(cause);
+            throw new AdminRejectedException(cause);
         }
     }
 }

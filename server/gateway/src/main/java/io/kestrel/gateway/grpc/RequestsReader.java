@@ -10,7 +10,7 @@ import java.io.IOException;
  * Walks one {@code Requests} message without parsing the requests in it. Each is then parsed on its own, so that one
  * with bad bytes gets its own Invalid and spoils neither its neighbours nor the stream.
  */
-final class Envelope {
+final class RequestsReader {
     private static final int REQUEST_TAG =
             Wire.Requests.REQUESTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int HISTORY_TAG =
@@ -25,7 +25,7 @@ final class Envelope {
     private int length;
 
     /** Checks all the framing first, so that a message that cannot be split is rejected before any of it runs. */
-    Envelope(byte[] bytes) {
+    RequestsReader(byte[] bytes) {
         this.bytes = bytes;
         this.in = CodedInputStream.newInstance(bytes);
         try {
@@ -41,7 +41,7 @@ final class Envelope {
                 }
             }
         } catch (IOException e) {
-            throw Decoder.malformed(Wire.Requests.getDefaultInstance(), e);
+            throw RequestParser.malformed(Wire.Requests.getDefaultInstance(), e);
         }
     }
 
@@ -67,13 +67,16 @@ final class Envelope {
         }
     }
 
-    Request request() {
-        if (!Heap.hasRoomFor(length)) throw WireScale.verdict(Wire.Request.getDefaultInstance(), bytes, offset, length);
-        return PlainRequest.tryRead(bytes, offset, length) instanceof Request plain ? plain : Request.of(parse());
+    ExchangeRequest request() {
+        if (!Heap.hasRoomFor(length))
+            throw WireSizeEstimator.verdict(Wire.Request.getDefaultInstance(), bytes, offset, length);
+        return PlainRequest.tryRead(bytes, offset, length) instanceof ExchangeRequest plain
+                ? plain
+                : ExchangeRequest.of(parse());
     }
 
     Wire.Request parse() {
-        return Decoder.parse(Wire.Request.getDefaultInstance(), bytes, offset, length);
+        return RequestParser.parse(Wire.Request.getDefaultInstance(), bytes, offset, length);
     }
 
     /** The id of a request that was not or could not be parsed, or 0 if even that cannot be found. */

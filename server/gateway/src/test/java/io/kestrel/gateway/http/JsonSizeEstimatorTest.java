@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
 
-class JsonScaleTest {
+class JsonSizeEstimatorTest {
     /** 1 + 5 + 2 + 3 + 9 + 7 bytes, once decoded. */
     private static final String AWKWARD = """
             {"t\\u0079pe":"T","tags":["é\\"]}", "\\u00e9\\"]}","\\n/","\\u000a\\/"],"id":"0198c3a2-7b1e-7000-8000-000000000000",
@@ -53,9 +53,9 @@ class JsonScaleTest {
     }
 
     private static RuntimeException verdict(byte[] body) {
-        var scale = new JsonScale();
+        var estimator = new JsonSizeEstimator();
         for (int at = 0; at < body.length; at += 7)
-            scale.add(Unpooled.wrappedBuffer(body, at, Math.min(7, body.length - at)));
-        return scale.verdict();
+            estimator.add(Unpooled.wrappedBuffer(body, at, Math.min(7, body.length - at)));
+        return estimator.verdict();
     }
 }

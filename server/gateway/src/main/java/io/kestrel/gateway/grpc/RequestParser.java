@@ -10,7 +10,7 @@ import io.kestrel.model.Limits;
 import java.io.IOException;
 
 /** Parses a client's bytes into a message, so that whatever is wrong with them becomes an Invalid answer. */
-public final class Decoder {
+public final class RequestParser {
     /** Twice the limit on an append's events, which leaves room for framing and for its condition. */
     private static final int LARGEST_REQUEST_BYTES = 2 * Limits.APPEND_BYTES;
 
@@ -24,7 +24,7 @@ public final class Decoder {
     private int messages;
     private int fields;
 
-    private Decoder() {}
+    private RequestParser() {}
 
     @SuppressWarnings("unchecked") // A message's parser makes messages of its own type.
     public static <M extends Message> M parse(M prototype, byte[] bytes, int offset, int length) {
@@ -35,7 +35,7 @@ public final class Decoder {
         }
         try {
             if (length > CENSUS_ABOVE_BYTES) {
-                new Decoder()
+                new RequestParser()
                         .count(prototype.getDescriptorForType(), CodedInputStream.newInstance(bytes, offset, length));
             }
             return (M) prototype.getParserForType().parseFrom(bytes, offset, length);

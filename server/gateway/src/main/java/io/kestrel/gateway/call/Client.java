@@ -1,4 +1,4 @@
-package io.kestrel.gateway.door;
+package io.kestrel.gateway.call;
 
 /**
  * One connection, which is the unit of fairness.
