@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.lab.check.Verdict;
 import io.kestrel.lab.torture.Torture;
 import io.kestrel.lab.torture.TortureOptions;
+import io.kestrel.lab.torture.load.Edition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +32,7 @@ class PlantedBugTest {
         var options = new TortureOptions(
                 folder,
                 Duration.ofSeconds(3),
+                Edition.LATEST,
                 seed,
                 3,
                 0,

@@ -1,6 +1,9 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.lab.torture.load.Edition;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 
 /** What can be done to a cluster. */
 public enum Fault {
@@ -56,9 +59,21 @@ public enum Fault {
     }
 
     private final Reach reach;
+    private final Edition since;
 
     Fault(Reach reach) {
+        this(reach, Edition.V1);
+    }
+
+    Fault(Reach reach, Edition since) {
         this.reach = reach;
+        this.since = since;
+    }
+
+    public static Set<Fault> of(Edition edition) {
+        Set<Fault> faults = EnumSet.allOf(Fault.class);
+        faults.removeIf(fault -> !edition.includes(fault.since));
+        return faults;
     }
 
     Reach reach() {

@@ -8,21 +8,13 @@ import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Forgery;
 import io.kestrel.lab.torture.machine.Machine;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
-/**
- * Strikes the cluster in episodes of one to three overlapping faults. It deals from a shuffled deck, so that every kind
- * gets its turn.
- */
+/** Strikes the cluster in episodes of one to three overlapping faults, as its {@link Schedule} draws them. */
 final class Nemesis {
     private static final int MOST_MISSES_MADE_UP = 10;
 
@@ -31,13 +23,12 @@ final class Nemesis {
     private final HistoryWriter history;
     private final Dice dice;
     private final Consumer<String> narrator;
-    private final Set<Fault> faults;
+    private final Schedule schedule;
     private final NetworkFaults network;
     private final MachineFaults machines;
     private final Damage damage;
     private final Operator operator;
     private final Expectations expect;
-    private final Deque<Fault> deck = new ArrayDeque<>();
     private final Victims choice;
     private boolean healed = true;
     private int hits;
@@ -48,29 +39,28 @@ final class Nemesis {
             Workload workload,
             HistoryWriter history,
             Set<Fault> faults,
-            Dice dice,
+            RoundDice streams,
             Consumer<String> narrator) {
         this.rig = rig;
         this.workload = workload;
         this.history = history;
-        this.faults = new TreeSet<>(faults);
-        this.dice = dice;
         this.narrator = narrator;
+        dice = streams.faults();
+        schedule = new Schedule(faults, dice);
         choice = new Victims(rig, dice);
         network = new NetworkFaults(rig, dice);
         machines = new MachineFaults(history, dice);
         damage = new Damage(history, dice);
-        operator = new Operator(workload, dice.split());
-        expect = new Expectations(rig, workload, history, dice.split());
+        operator = new Operator(workload, streams.operator());
+        expect = new Expectations(rig, workload, history, streams.expectations());
     }
 
     /** Returns whether the cluster is whole again at the end. It stops early if the cluster does not heal. */
     boolean rage(Duration length) {
         long end = System.nanoTime() + length.toNanos();
         do {
-            dice.pause(500, 2_000);
-            if (deck.isEmpty()) deck.addAll(dice.shuffled(among(Fault.Reach.FINALE)));
-            Fault fault = deck.remove();
+            Patience.pause(schedule.restBeforeEpisode());
+            Fault fault = schedule.firstOfEpisode();
             if (fault.reach() == Fault.Reach.SCRIPTED && !healed && !awaitHealing("earlier faults")) return false;
 
             var episode = newEpisode();
@@ -95,7 +85,7 @@ final class Nemesis {
      * and the demand for teeth mean the same with and without it.
      */
     boolean swapASegment(Dice own) {
-        if (!faults.contains(Fault.SWAPPED_SEGMENT)) return true;
+        if (!schedule.includes(Fault.SWAPPED_SEGMENT)) return true;
         Machine victim = own.oneOf(rig.machines());
         boolean whileDown = own.percent(50);
         if (whileDown) victim.kill();
@@ -109,13 +99,13 @@ final class Nemesis {
 
     /** To be called while no client reads. */
     void damageUnread() {
-        if (!faults.contains(Fault.DAMAGE_EVERYWHERE)) return;
+        if (!schedule.includes(Fault.DAMAGE_EVERYWHERE)) return;
         var episode = newEpisode();
         episode.heal(episode.add(Fault.DAMAGE_EVERYWHERE, damage.requireRepairUnread(dice.shuffled(rig.machines()))));
     }
 
     void wipeAMajority() {
-        if (!faults.contains(Fault.WIPED_MAJORITY)) return;
+        if (!schedule.includes(Fault.WIPED_MAJORITY)) return;
         List<Machine> wiped = dice.shuffled(rig.machines()).subList(0, rig.minority() + 1);
         if (dice.percent(50)) rig.machines().forEach(Machine::kill);
         wiped.forEach(Machine::setDiskAside);
@@ -139,14 +129,14 @@ final class Nemesis {
 
     private void play(Fault first, Episode episode) {
         episode.add(first, strike(first));
-        for (int more = dice.percent(55) ? 0 : dice.between(1, 2); more > 0; more--) {
-            dice.pause(0, 1_500);
-            Fault next = dice.oneOf(among(Fault.Reach.FINALE, Fault.Reach.SCRIPTED));
+        for (int more = schedule.furtherFaults(); more > 0; more--) {
+            Patience.pause(schedule.restBeforeFurtherFault());
+            Fault next = schedule.furtherFault();
             boolean anyRunning = rig.machines().stream().anyMatch(Machine::isRunning);
             if (anyRunning && next != first && !clash(first, next)) episode.add(next, strike(next));
         }
         if (!rig.replicas().isEmpty()) strikeReplicas(episode);
-        episode.hold(Duration.ofMillis(dice.between(500, 4_000)));
+        episode.hold(schedule.lengthOfEpisode());
         List<Machine> unharmed = rig.allBut(episode.victims());
         if (healed && rig.machines().size() - unharmed.size() <= rig.minority())
             expect.majorityCarriesOn(unharmed, episode.toString());
@@ -155,7 +145,7 @@ final class Nemesis {
 
     /** On top of whatever the voters suffer, never in its place. */
     private void strikeReplicas(Episode episode) {
-        List<Fault> possible = among(
+        List<Fault> possible = schedule.allBut(
                 Fault.Reach.LEADER, Fault.Reach.FOLLOWER, Fault.Reach.ALL, Fault.Reach.SCRIPTED, Fault.Reach.FINALE);
         if (possible.isEmpty() || dice.percent(20)) return;
         Fault fault = dice.oneOf(possible);
@@ -202,7 +192,7 @@ final class Nemesis {
                 () -> operator.replace(leaving, joining, staying), Thread::startVirtualThread);
         narrator.accept("replacing " + leaving + " by " + joining);
 
-        List<Fault> others = among(Fault.Reach.FINALE, Fault.Reach.SCRIPTED, Fault.Reach.MINORITY_OF_DISKS);
+        List<Fault> others = schedule.allBut(Fault.Reach.FINALE, Fault.Reach.SCRIPTED, Fault.Reach.MINORITY_OF_DISKS);
         others.removeAll(List.of(Fault.DAMAGE_EVERYWHERE, Fault.LEADER_TRANSFER));
         if (!others.isEmpty() && dice.percent(70)) {
             dice.pause(0, 3_000);
@@ -266,12 +256,6 @@ final class Nemesis {
         boolean done = operator.transferLeadership(dice.oneOf(rig.machines()), successor);
         return new Strike(
                 List.of(), "from " + leader + " to " + (successor == null ? "anyone" : successor), done, () -> {});
-    }
-
-    private List<Fault> among(Fault.Reach... excluded) {
-        return faults.stream()
-                .filter(fault -> !List.of(excluded).contains(fault.reach()))
-                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     private boolean awaitHealing(String after) {

@@ -6,7 +6,6 @@ import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Verdict;
 import io.kestrel.lab.cluster.ClusterException;
 import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Keyring;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Target;
@@ -44,10 +43,11 @@ public final class Torture {
         for (int i = 0; i < rounds && total.passed(); i++) {
             TortureOptions round =
                     options.forRound(options.seed() + i, options.length().dividedBy(rounds));
-            progress.accept("Round %d of %d: seed %d, %d voters, %d read replicas%s, in %s"
+            progress.accept("Round %d of %d: edition %s, seed %d, %d voters, %d read replicas%s, in %s"
                     .formatted(
                             i + 1,
                             rounds,
+                            round.edition(),
                             round.seed(),
                             round.nodes(),
                             round.replicas(),
@@ -65,9 +65,10 @@ public final class Torture {
             throws IOException {
         TortureOptions round = options.forRound(options.seed(), options.length());
         Folders.delete(round.folder());
-        var dice = new Dice(round.seed());
+        var dice = RoundDice.of(round.seed());
         try (var history = new HistoryWriter(round.folder().resolve(HISTORY));
-                var workload = new Workload(targets, Keyring.empty(), round.rate(), history, dice.split())) {
+                var workload = new Workload(
+                        targets, Keyring.empty(), round.rate(), round.edition(), history, dice.workload())) {
             begin(round, workload, history, false);
             long end = System.nanoTime() + round.length().toNanos();
             while (!Patience.within(Duration.ofSeconds(5), () -> System.nanoTime() - end > 0)) {
@@ -88,7 +89,7 @@ public final class Torture {
     }
 
     private static void playRound(TortureOptions round, Consumer<String> progress) throws IOException {
-        var dice = new Dice(round.seed());
+        var dice = RoundDice.of(round.seed());
         try (var history = new HistoryWriter(round.folder().resolve(HISTORY));
                 var timeline =
                         new PrintWriter(Files.newBufferedWriter(round.folder().resolve("timeline.txt")), true);
@@ -97,15 +98,16 @@ public final class Torture {
                         rig.votersAndReplicas().stream().map(Rig::targetOf).toList(),
                         rig.keys(),
                         round.rate(),
+                        round.edition(),
                         history,
-                        dice.split())) {
+                        dice.workload())) {
             Consumer<String> narrator = text -> {
                 progress.accept("%7.1f s  %s".formatted(history.now() / 1e6, text));
                 timeline.printf("%s %7.1f s  %s%n", Instant.now(), history.now() / 1e6, text);
             };
-            var nemesis = new Nemesis(rig, workload, history, round.faults(), dice.split(), narrator);
+            var nemesis = new Nemesis(rig, workload, history, round.faults(), dice, narrator);
             begin(round, workload, history, true);
-            boolean whole = nemesis.rage(round.length()) && nemesis.swapASegment(new Dice(~round.seed()));
+            boolean whole = nemesis.rage(round.length()) && nemesis.swapASegment(dice.swappedSegment());
 
             Duration patience = whole ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
             narrator.accept("settling every call");

@@ -53,13 +53,13 @@ public final class Workload implements AutoCloseable {
     private final LongAdder errandsHeldBack = new LongAdder();
     private volatile boolean running = true;
 
-    public Workload(List<Target> targets, Keyring keys, int rate, HistoryWriter history, Dice dice) {
+    public Workload(List<Target> targets, Keyring keys, int rate, Edition edition, HistoryWriter history, Dice dice) {
         this.history = history;
         this.dice = dice;
         doors = new Doors(targets, keys, Math.clamp(rate / 15_000, 2, 8));
         calls = new Calls(doors, history);
-        readers = new Readers(doors, calls, words);
-        buyers = new Buyers(doors, calls, words, readers);
+        readers = new Readers(doors, calls, words, edition);
+        buyers = new Buyers(doors, calls, words, readers, edition);
     }
 
     /** @param rate appending errands a second */

@@ -1,0 +1,17 @@
+package io.kestrel.lab.torture.load;
+
+/**
+ * Which faults and calls a run draws from. A seed means the same only within one edition, so an edition that has
+ * recorded seeds never changes: what is new goes into the latest, and takes no draw from the dice in an earlier one.
+ */
+public enum Edition {
+    /** As the first release ran. */
+    V1,
+    V2;
+
+    public static final Edition LATEST = V2;
+
+    public boolean includes(Edition other) {
+        return compareTo(other) >= 0;
+    }
+}
