@@ -12,6 +12,7 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +20,21 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sells tickets under three rules: a seat has one holder, a fan has few tickets, and a promo code has limited uses. */
 public final class BoxOffice {
+    private static final List<String> ALL_BUT_A_HOLD =
+            List.of(TicketEvents.PAID, TicketEvents.SOLD, TicketEvents.RELEASED, TicketEvents.REFUNDED);
+    private static final List<String> ALL_BUT_A_PURCHASE =
+            List.of(TicketEvents.HELD, TicketEvents.RELEASED, TicketEvents.REFUNDED);
+
     private final AsyncClient client;
     private final Rules rules;
+    private final Checks checks;
 
     public BoxOffice(AsyncClient client, Rules rules) {
+        this(client, rules, Checks.CONDITIONS);
+    }
+
+    public BoxOffice(AsyncClient client, Rules rules, Checks checks) {
+        this.checks = checks;
         this.client = client;
         this.rules = rules;
     }
@@ -39,17 +51,17 @@ public final class BoxOffice {
 
     /** Conflicts if the hold has already been paid for or released. */
     public CompletableFuture<AppendResult> pay(Booking hold) {
-        return nextStep(hold, TicketEvents.paid(hold.order()));
+        return nextStep(hold, TicketEvents.paid(hold.order()), ALL_BUT_A_HOLD);
     }
 
     /** Conflicts if the hold has already been paid for or released. */
     public CompletableFuture<AppendResult> release(Booking hold) {
-        return nextStep(hold, TicketEvents.released(hold.order()));
+        return nextStep(hold, TicketEvents.released(hold.order()), ALL_BUT_A_HOLD);
     }
 
-    /** Takes the booking at its payment or sale. Conflicts if it has already been refunded. */
+    /** Takes the booking at its payment or sale. Conflicts if it was never paid for, or has already been refunded. */
     public CompletableFuture<AppendResult> refund(Booking purchase) {
-        return nextStep(purchase, TicketEvents.refunded(purchase.order()));
+        return nextStep(purchase, TicketEvents.refunded(purchase.order()), ALL_BUT_A_PURCHASE);
     }
 
     /** No rule depends on it, so it has no condition. */
@@ -72,24 +84,29 @@ public final class BoxOffice {
                     return Verdict.append(events);
                 })
                 .within(TicketEvents.ticketsOf(order.fan(), rules), Refusal.FAN_LIMIT);
-        if (order.promo() != null)
-            decision = decision.within(TicketEvents.usesOf(order.promo(), rules), Refusal.PROMO_USED_UP);
+        if (order.promo() != null) {
+            var uses = TicketEvents.usesOf(order.promo(), rules);
+            decision = decision.within(
+                    checks == Checks.PLAIN_CONDITIONS ? uses.withPlainCondition() : uses, Refusal.PROMO_USED_UP);
+        }
         return order.key() == null ? decision : decision.withKey(order.key());
     }
 
     /**
-     * While a booking has its seats, the next event on them can only be its own next step. So "nothing since" lets that
-     * step happen once, which the limits rely on, and needs no read.
+     * While a booking has its seats, the next event on them can only be its own next step, so that step needs no read. The
+     * condition begins just before the booking's own events, and so also fails if they are not the step that this one follows.
+     *
+     * @param forbidden every step but the ones that this may follow
      */
-    private CompletableFuture<AppendResult> nextStep(Booking booking, List<Event> events) {
+    private CompletableFuture<AppendResult> nextStep(Booking booking, List<Event> events, List<String> forbidden) {
         Order order = booking.order();
-        List<Query.Item> seats = new ArrayList<>();
-        for (String seat : order.seats())
-            seats.addAll(TicketEvents.ofSeat(order.show(), seat).items());
+        Query.Item[] seats = new Query.Item[order.seats().size()];
+        for (int i = 0; i < seats.length; i++)
+            seats[i] = new Query.Item(forbidden, List.of(events.get(i).tags().get(0)));
+        Position before = Position.of(booking.at().value() - seats.length);
         String key = order.key() == null
                 ? Keys.next()
                 : order.key() + '/' + events.get(0).type();
-        return client.append(
-                new Append(events, Condition.of(Clause.noneAfter(new Query(seats), booking.at())), key, false));
+        return client.append(new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), before)), key, false));
     }
 }

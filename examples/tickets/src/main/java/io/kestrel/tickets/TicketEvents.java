@@ -69,8 +69,7 @@ public final class TicketEvents {
     }
 
     public static Limit usesOf(String promo, Rules rules) {
-        Limit limit = limit(rules.usesPerPromo(), PROMO + promo);
-        return rules.plainPromo() ? limit.withPlainCondition() : limit;
+        return limit(rules.usesPerPromo(), PROMO + promo);
     }
 
     static boolean freesSeat(Event event) {

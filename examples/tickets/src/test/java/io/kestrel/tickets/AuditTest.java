@@ -19,7 +19,7 @@ class AuditTest {
     private static final Order ADA = Order.of("ada", "gig", "A1", "A2").withPromo("VIP");
     private static final Order BO = Order.of("bo", "gig", "A2");
 
-    private final Audit audit = new Audit(new Rules(2, 3, false));
+    private final Audit audit = new Audit(new Rules(2, 3));
     private long position;
 
     @Test

@@ -25,6 +25,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.tickets.Audit;
 import io.kestrel.tickets.Booking;
 import io.kestrel.tickets.BoxOffice;
+import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
@@ -52,7 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TicketsOnAClusterTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
     private static final int USES = 200;
-    private static final Rules RULES = new Rules(6, USES, false);
+    private static final Rules RULES = new Rules(6, USES);
     private static final List<KestrelClient> SERVERS = new ArrayList<>();
 
     private static LocalCluster cluster;
@@ -111,6 +112,23 @@ class TicketsOnAClusterTest {
                     .isTrue();
             assertThat(List.of(map.held(), map.sold())).containsExactly(6, 0);
         }
+    }
+
+    @Test
+    void eachStepOfAnOrderFollowsOnlyTheStepBeforeIt() {
+        BoxOffice office = new BoxOffice(client.async(), RULES);
+        Order unpaid = Order.of(fan(1), show, "A1", "A2");
+        Order bought = Order.of(fan(2), show, "B1");
+        Booking hold = booking(unpaid, office.hold(unpaid).join());
+        Booking sale = booking(bought, office.sell(bought).join());
+
+        assertThat(office.refund(hold).join()).isInstanceOf(Conflict.class);
+        assertThat(office.pay(sale).join()).isInstanceOf(Conflict.class);
+        assertThat(office.release(sale).join()).isInstanceOf(Conflict.class);
+
+        Booking released = new Booking(unpaid, ((Committed) office.release(hold).join()).last());
+        assertThat(office.release(released).join()).isInstanceOf(Conflict.class);
+        assertThat(office.refund(released).join()).isInstanceOf(Conflict.class);
     }
 
     @Test
@@ -211,9 +229,9 @@ class TicketsOnAClusterTest {
     }
 
     private List<CompletableFuture<Outcome<Refusal>>> crowd(int firstBuyer, int buyers, boolean plain) {
-        Rules rules = new Rules(6, USES, plain);
+        Checks checks = plain ? Checks.PLAIN_CONDITIONS : Checks.CONDITIONS;
         return IntStream.range(firstBuyer, firstBuyer + buyers)
-                .mapToObj(i -> new BoxOffice(SERVERS.get(i % SERVERS.size()).async(), rules).sell(order(i)))
+                .mapToObj(i -> new BoxOffice(SERVERS.get(i % SERVERS.size()).async(), RULES, checks).sell(order(i)))
                 .toList();
     }
 

@@ -51,7 +51,7 @@ public record OnSalePlan(
     }
 
     public Rules rules() {
-        return new Rules(Rules.STANDARD.ticketsPerFan(), promoUses, false);
+        return new Rules(Rules.STANDARD.ticketsPerFan(), promoUses);
     }
 
     public OnSalePlan withRate(double perSecond) {

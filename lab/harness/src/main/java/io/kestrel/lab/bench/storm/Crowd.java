@@ -8,6 +8,7 @@ import io.kestrel.lab.bench.measure.Waits;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
 import io.kestrel.tickets.BoxOffice;
+import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
@@ -32,7 +33,7 @@ final class Crowd {
     /** @param name names the show, the code and the fans */
     Crowd(String name, int buyers, Manner manner, long uses, Ledger ledger, Supplier<Data> data) {
         this.manner = manner;
-        this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses, manner != Manner.TOLERANT);
+        this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses);
         this.ledger = ledger;
         this.tally = new Tally(buyers);
         for (int i = 0; i < buyers; i++) {
@@ -70,7 +71,11 @@ final class Crowd {
             Order order = orders.get(buyer);
             var outcome = manner == Manner.NAIVE
                     ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
-                    : new BoxOffice(server, rules).sell(order);
+                    : new BoxOffice(
+                                    server,
+                                    rules,
+                                    manner == Manner.TOLERANT ? Checks.CONDITIONS : Checks.PLAIN_CONDITIONS)
+                            .sell(order);
             outcome.whenComplete((answer, failure) -> {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
                 else record(buyer, answer, System.nanoTime() - openingNanos);

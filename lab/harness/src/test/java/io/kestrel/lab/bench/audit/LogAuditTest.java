@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** The audit must fail on each kind of wrong log, wherever it is. */
 class LogAuditTest {
     private static final long START = 30_000_000_000L;
-    private static final Rules RULES = new Rules(6, 2, false);
+    private static final Rules RULES = new Rules(6, 2);
 
     private final Ledger ledger = new Ledger(Position.of(START));
     private final List<Copy> copies = List.of(new Copy("n1"), new Copy("n2"), new Copy("n3"));
