@@ -26,7 +26,7 @@ final class Bookkeeper {
     /** For the supervisor's thread. */
     void tick(Raft raft) {
         long now = context.clock().nanos();
-        if (context.self().standing() != Standing.CONFIRMED && raft.holdsOwnBarrier()) {
+        if (context.self().rejoin().isDueConfirmation(raft.durableIndex())) {
             files.start(this::confirm);
         } else if (now >= nextCheckpointNanos && raft.durableIndex() > checkpointedIndex) {
             nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();

@@ -4,6 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.rejoin.Rejoin;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -24,12 +25,13 @@ final class Canvass {
     private final Duration timeout;
     private final Supplier<Report> own;
     private final Map<String, Answered> answers = new ConcurrentHashMap<>();
-    private final Map<String, Long> boots = new ConcurrentHashMap<>();
+    private final Rejoin<?> rejoin;
     private final Set<String> waiting = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Report lastCaller;
     private volatile Runnable onDoubt = () -> {};
 
-    Canvass(PeerNetwork network, AddressBook addresses, Duration timeout, Supplier<Report> own) {
+    Canvass(PeerNetwork network, AddressBook addresses, Duration timeout, Supplier<Report> own, Rejoin<?> rejoin) {
+        this.rejoin = rejoin;
         this.network = network;
         this.addresses = addresses;
         this.timeout = timeout;
@@ -53,7 +55,7 @@ final class Canvass {
             long asked = System.nanoTime();
             askAt(address).whenComplete((report, _) -> {
                 if (report != null && report.id().equals(peer)) {
-                    boots.put(peer, report.credentials().boot());
+                    rejoin.onPeerHeard(peer, report.credentials());
                     Answered before = answers.put(peer, new Answered(report, asked, System.nanoTime() - asked));
                     if (report.wantsLeader() && (before == null || !before.report.wantsLeader())) onDoubt.run();
                 } else {
@@ -100,9 +102,5 @@ final class Canvass {
     @Nullable
     Report lastCaller() {
         return lastCaller;
-    }
-
-    Map<String, Long> knownBoots() {
-        return Map.copyOf(boots);
     }
 }

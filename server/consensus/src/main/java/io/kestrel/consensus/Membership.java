@@ -2,9 +2,9 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.Pulse.Echo;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
-import io.kestrel.consensus.raft.Barrier;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;

@@ -1,7 +1,7 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.raft.LogPoint;
 import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;

@@ -1,9 +1,10 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.raft.RaftReply;
 import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.log.SegmentLog;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -12,29 +13,32 @@ import org.jspecify.annotations.Nullable;
 final class Self {
     private final SegmentLog log;
     private final long stallLimitNanos;
-    private volatile Credentials credentials;
+    private final Rejoin<RaftReply> rejoin;
     private volatile LongSupplier hinderedByDamageNanos = () -> 0;
     private volatile boolean wellPlaced;
     private volatile @Nullable String heir;
     private volatile boolean stopped;
 
-    Self(SegmentLog log, Duration diskStallLimit, Standing standing) {
+    Self(SegmentLog log, Duration diskStallLimit, Rejoin<RaftReply> rejoin) {
         this.log = log;
         stallLimitNanos = diskStallLimit.toNanos();
-        credentials = new Credentials(new SecureRandom().nextLong(), standing);
+        this.rejoin = rejoin;
+    }
+
+    Rejoin<RaftReply> rejoin() {
+        return rejoin;
     }
 
     Credentials credentials() {
-        return credentials;
+        return rejoin.credentials();
     }
 
     Standing standing() {
-        return credentials.standing();
+        return rejoin.standing();
     }
 
-    /** A process's standing only ever rises. */
-    synchronized void raiseTo(Standing standing) {
-        if (standing.compareTo(standing()) > 0) credentials = new Credentials(credentials.boot(), standing);
+    void raiseTo(Standing standing) {
+        rejoin.raiseTo(standing);
     }
 
     void watchDamage(LongSupplier hinderedNanos) {

@@ -2,12 +2,12 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
-import io.kestrel.consensus.raft.LogPoint;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.Services;
 import io.kestrel.consensus.raft.Surroundings;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.DamagedLogException;
@@ -63,7 +63,8 @@ final class Supervisor implements Surroundings {
                 context.network(),
                 context.addresses(),
                 context.options().electionTimeout().multipliedBy(2),
-                this::report);
+                this::report,
+                context.self().rejoin());
         founding = new Founding(context, folder, log, this::onHistory);
 
         files = new Chore(context.pool(), this::onFatal);
@@ -188,7 +189,7 @@ final class Supervisor implements Surroundings {
                     log,
                     context.network(),
                     context.addresses(),
-                    context.quorum(),
+                    context.self().rejoin(),
                     context.options().electionTimeout(),
                     Objects.requireNonNull(listener),
                     this,
@@ -264,14 +265,8 @@ final class Supervisor implements Surroundings {
         return failed.get();
     }
 
-    @Override
-    public Credentials credentials() {
+    private Credentials credentials() {
         return context.self().credentials();
-    }
-
-    @Override
-    public Map<String, Long> knownBoots() {
-        return canvass.knownBoots();
     }
 
     @Override

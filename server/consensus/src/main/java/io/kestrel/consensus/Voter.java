@@ -5,9 +5,11 @@ import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
-import io.kestrel.consensus.raft.Barrier;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Credentials;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
@@ -15,6 +17,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StartupException;
+import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -54,15 +57,18 @@ final class Voter implements Consensus {
         Identity identity = folder.identity();
         boolean whole = identity != null && folder.history() != null && !identity.lostData();
         AwakeClock clock = new AwakeClock();
+        Quorum quorum = options.rollbackTolerance().isPresent()
+                ? new Quorum(options.rollbackTolerance().getAsInt())
+                : Quorum.LARGEST_MINORITY;
+        var credentials =
+                new Credentials(new SecureRandom().nextLong(), whole ? Standing.UNCONFIRMED : Standing.LOST_DATA);
         context = new Context(
                 id,
                 options,
-                options.rollbackTolerance().isPresent()
-                        ? new Quorum(options.rollbackTolerance().getAsInt())
-                        : Quorum.LARGEST_MINORITY,
+                quorum,
                 network,
                 new AddressBook(options.voters(), folder.bootCheckpoint().addresses()),
-                new Self(log, options.diskStallLimit(), whole ? Standing.UNCONFIRMED : Standing.LOST_DATA),
+                new Self(log, options.diskStallLimit(), new Rejoin<>(id, credentials, quorum)),
                 clock,
                 new LeaderWatch(options.electionTimeout(), clock::nanos),
                 newPool(id));
@@ -118,6 +124,12 @@ final class Voter implements Consensus {
         return context.self().standing() == Standing.CONFIRMED
                 && isVoter()
                 && !context.self().isStopped();
+    }
+
+    /** Null until it has started. */
+    @Nullable
+    Raft raft() {
+        return supervisor.raft();
     }
 
     boolean isVoter() {

@@ -4,6 +4,7 @@ import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.raft.Raft;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.EncodedAppend;
@@ -124,6 +125,10 @@ final class TestNode {
 
     Consensus consensus() {
         return Objects.requireNonNull(process).consensus;
+    }
+
+    Raft raft() {
+        return Objects.requireNonNull(((Voter) consensus()).raft());
     }
 
     SegmentLog log() {

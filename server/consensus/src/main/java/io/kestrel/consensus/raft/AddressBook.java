@@ -1,5 +1,6 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.consensus.rejoin.Barrier;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

@@ -8,6 +8,8 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.kestrel.consensus.Listener;
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Rejoin;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,7 @@ final class Applier extends StateMachineAdapter {
 
     private final Listener listener;
     private final Durability durability;
+    private final Rejoin<?> rejoin;
     private final Surroundings surroundings;
     private final Consumer<Throwable> onFatal;
     /** Held while the listener runs, so that stopping can wait for its last call. */
@@ -36,7 +39,6 @@ final class Applier extends StateMachineAdapter {
 
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::index));
     private volatile long appliedIndex;
-    private volatile long confirmingIndex = Long.MAX_VALUE;
     private volatile long startedTerm;
     private volatile boolean stopped;
     private volatile boolean leading;
@@ -45,10 +47,12 @@ final class Applier extends StateMachineAdapter {
             Listener listener,
             long bootIndex,
             Durability durability,
+            Rejoin<?> rejoin,
             Surroundings surroundings,
             Consumer<Throwable> onFatal) {
         this.listener = listener;
         this.durability = durability;
+        this.rejoin = rejoin;
         this.surroundings = surroundings;
         this.onFatal = onFatal;
         appliedIndex = bootIndex;
@@ -56,11 +60,6 @@ final class Applier extends StateMachineAdapter {
 
     long appliedIndex() {
         return appliedIndex;
-    }
-
-    /** The first applied barrier that names this process. */
-    long confirmingIndex() {
-        return confirmingIndex;
     }
 
     /** The last term in which this node, as leader, applied everything from earlier ones. */
@@ -88,12 +87,7 @@ final class Applier extends StateMachineAdapter {
                 entries.setErrorAndRollback(1, new Status(RaftError.ESHUTDOWN, "this node is stopping"));
                 return;
             }
-            if (isBarrier
-                    && Barrier.parse(payload)
-                            .boots()
-                            .contains(surroundings.credentials().boot())) {
-                confirmingIndex = Math.min(confirmingIndex, index);
-            }
+            if (isBarrier) rejoin.onApplied(Barrier.parse(payload), index);
             if (entries.done() instanceof Awaited barrier) barrier.applied.complete(index);
         }
     }

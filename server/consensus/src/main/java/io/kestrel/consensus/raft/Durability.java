@@ -2,6 +2,7 @@ package io.kestrel.consensus.raft;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.DamagedLogException;
 import io.kestrel.log.SegmentLog;
 

@@ -7,6 +7,8 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import java.util.ArrayList;
 import java.util.List;

@@ -16,10 +16,10 @@ import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.consensus.raft.RaftSender.Reply;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Campaign;
-import io.kestrel.consensus.rejoin.Quorum;
-import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.UnavailableException;
@@ -45,11 +45,11 @@ public final class Raft {
 
     private record KnownVoters(ConfigurationEntry source, Voters voters) {}
 
+    final Rejoin<RaftReply> rejoin;
     private final String id;
     private final Surroundings surroundings;
     private final PeerNetwork network;
     private final AddressBook addresses;
-    private final Quorum quorum;
     private final Duration electionTimeout;
     private final OpenNode node;
     private final Durability durability;
@@ -60,7 +60,6 @@ public final class Raft {
     private final ConfigurationEntry firstConfiguration;
     private final AtomicReference<LogPoint> knownCommit = new AtomicReference<>(new LogPoint(0, 0));
     private volatile KnownVoters knownVoters;
-    private volatile @Nullable Campaign<Reply> campaign;
     private volatile boolean stopping;
 
     /**
@@ -73,7 +72,7 @@ public final class Raft {
             SegmentLog log,
             PeerNetwork network,
             AddressBook addresses,
-            Quorum quorum,
+            Rejoin<RaftReply> rejoin,
             Duration electionTimeout,
             Listener listener,
             Surroundings surroundings,
@@ -81,7 +80,7 @@ public final class Raft {
         this.surroundings = surroundings;
         this.network = network;
         this.addresses = addresses;
-        this.quorum = quorum;
+        this.rejoin = rejoin;
         this.electionTimeout = electionTimeout;
         Identity identity = Objects.requireNonNull(folder.identity());
         Checkpoint checkpoint = folder.bootCheckpoint();
@@ -98,9 +97,10 @@ public final class Raft {
         storage.readAfter(checkpoint);
         votes = new VoteAdapter(
                 folder, log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);
-        applier = new Applier(listener, checkpoint.index(), durability, surroundings, this::onFatal);
+        rejoin.onStart(votes.getTerm());
+        applier = new Applier(listener, checkpoint.index(), durability, rejoin, surroundings, this::onFatal);
         sender = new RaftSender(this, network, addresses, pool);
-        node = new OpenNode("k" + Long.toHexString(surroundings.credentials().boot()), EntryCodec.peer(id));
+        node = new OpenNode("k" + Long.toHexString(rejoin.credentials().boot()), EntryCodec.peer(id));
         NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
                 .toOptions(sender, applier, firstVoters.current(), electionTimeout);
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
@@ -124,7 +124,7 @@ public final class Raft {
 
     /** This node's campaign if it has won it and still leads, also while it hands over. */
     public @Nullable Campaign<?> leadership() {
-        Campaign<Reply> last = campaign;
+        Campaign<RaftReply> last = rejoin.campaignFor(term());
         State state = node.getNodeState();
         // The term is read last, so the state belongs to this campaign and not to a later one.
         boolean leads = state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
@@ -186,11 +186,6 @@ public final class Raft {
         return applier.whenApplied(index);
     }
 
-    /** Rule 5. The barrier must be on disk too, or a restart now would leave an old disk that passed for a whole one. */
-    public boolean holdsOwnBarrier() {
-        return durableIndex() >= applier.confirmingIndex();
-    }
-
     public long hinderedByDamageNanos() {
         return damage.hinderedNanos();
     }
@@ -248,7 +243,7 @@ public final class Raft {
                 .setServerId(self)
                 .setPeerId(self)
                 .setTerm(highestTerm);
-        node.handleTimeoutNowRequest(request.build(), new RaftReceiver.Answer(surroundings.credentials()));
+        node.handleTimeoutNowRequest(request.build(), new RaftReceiver.Answer(rejoin.credentials()));
     }
 
     /** Blocks. */
@@ -288,10 +283,8 @@ public final class Raft {
 
     /** Call it often. It lets held replies through that this node's own standing now allows, and gives up on old ones. */
     public void reviewHeldReplies() {
-        Campaign<Reply> last = campaign;
-        if (last == null) return;
-        sender.release(last.onOwnStanding(surroundings.credentials().standing(), voters()));
-        for (Reply reply : last.expire(System.nanoTime() - voteTimeout().toNanos())) {
+        sender.release(rejoin.review(voters()));
+        for (RaftReply reply : rejoin.expire(System.nanoTime() - voteTimeout().toNanos())) {
             sender.fail(reply.callback(), "too few confirmed voters agree");
         }
     }
@@ -315,12 +308,6 @@ public final class Raft {
         return unavailable(Objects.requireNonNullElse(status.getErrorMsg(), status.toString()));
     }
 
-    @Nullable
-    Campaign<Reply> campaignFor(long term) {
-        Campaign<Reply> last = campaign;
-        return last != null && last.term() == term ? last : null;
-    }
-
     Duration voteTimeout() {
         return electionTimeout.multipliedBy(RaftSettings.TIMEOUT_FACTOR);
     }
@@ -330,18 +317,14 @@ public final class Raft {
     }
 
     private boolean beginCampaign(long term) {
-        Standing own = surroundings.credentials().standing();
-        Voters voters = voters();
-        // A sole voter wins with no reply that could be held, so it is judged here.
-        if (voters.all().size() == 1 && !quorum.reached(voters, _ -> own)) return false;
-        campaign = new Campaign<>(id, own, term, surroundings.knownBoots(), quorum);
+        if (!rejoin.beginCampaign(term, voters())) return false;
         surroundings.onElection();
         return true;
     }
 
     private void onFlushed(LogPoint last) {
-        Campaign<Reply> own = campaignFor(last.term());
-        if (own != null) sender.release(own.onFlushed(last.index(), voters()));
+        // A follower has no campaign, and is spared the look at the voters.
+        if (rejoin.campaignFor(last.term()) != null) sender.release(rejoin.onFlushed(last, voters()));
     }
 
     private void followApplying() {

@@ -15,7 +15,6 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Credentials;
-import io.kestrel.consensus.rejoin.Grants;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;
@@ -38,7 +37,6 @@ final class RaftReceiver {
     private final Raft raft;
     private final OpenNode node;
     private final Surroundings surroundings;
-    private final Grants grants;
     // A stalled disk can hold JRaft's lock for ever. These bound the threads that wait for it.
     private final ReentrantLock appending = new ReentrantLock();
     private final Executor heartbeats;
@@ -48,7 +46,6 @@ final class RaftReceiver {
         this.raft = raft;
         this.node = node;
         this.surroundings = surroundings;
-        grants = new Grants(raft.term());
         heartbeats = oneAtATime(node.getServerId().getIp() + "-heartbeats");
         elections = oneAtATime(node.getServerId().getIp() + "-votes");
     }
@@ -68,7 +65,7 @@ final class RaftReceiver {
     private <T> void serve(
             PeerNetwork network, int service, Parser<T> parser, Executor executor, BiConsumer<T, Answer> handler) {
         network.serveWithinHistory(service, bytes -> {
-            Answer answer = new Answer(surroundings.credentials());
+            Answer answer = new Answer(raft.rejoin.credentials());
             executor.execute(() -> {
                 try {
                     CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
@@ -110,7 +107,7 @@ final class RaftReceiver {
         if (!surroundings.canVote()) throw Raft.unavailable("this voter's disk is stalled");
         if (request.getTerm() > raft.term()) surroundings.onElection();
         RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
-        boolean granted = response.getGranted() && grants.release(request.getTerm());
+        boolean granted = response.getGranted() && raft.rejoin.mayGrant(request.getTerm());
         answer.sendResponse(response.toBuilder().setGranted(granted).build());
     }
 

@@ -15,6 +15,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;
@@ -28,13 +29,6 @@ import java.util.function.BiConsumer;
 
 /** Sends JRaft's requests, and lets their replies through only as the {@link Campaign} allows. */
 final class RaftSender {
-    /** A reply on its way to JRaft. */
-    record Reply(InvokeCallback callback, Message message) {
-        void deliver() {
-            callback.complete(message, null);
-        }
-    }
-
     /** A follower that is this many entries behind the commits is catching up. */
     private static final int FAR_BEHIND = 1024;
 
@@ -70,7 +64,7 @@ final class RaftSender {
             // Elections begin with a canvass of our own, so JRaft's pre-votes always lose.
             case RequestVoteRequest vote
             when vote.getPreVote() ->
-                release(List.of(new Reply(
+                release(List.of(new RaftReply(
                         callback,
                         RequestVoteResponse.newBuilder()
                                 .setTerm(0)
@@ -94,7 +88,7 @@ final class RaftSender {
         int count = append.getEntriesCount();
         long term = append.getTerm();
         long lastIndex = append.getPrevLogIndex() + count;
-        boolean canCommit = count > 0 && append.getEntries(count - 1).getTerm() == term;
+        long lastTerm = count == 0 ? 0 : append.getEntries(count - 1).getTerm();
         int bytes = append.getData().size();
         long sentNanos = System.nanoTime();
         Thread sender = Thread.currentThread();
@@ -108,16 +102,12 @@ final class RaftSender {
                 timeout,
                 callback,
                 (from, response) -> {
-                    Reply reply = new Reply(callback, response);
+                    RaftReply reply = new RaftReply(callback, response);
                     if (response.getSuccess() && heldForPace(reply, lastIndex, bytes, sentNanos)) return;
-                    List<Reply> passed = List.of(reply);
-                    if (canCommit && response.getSuccess() && lastIndex > raft.commitIndex()) {
-                        Campaign<Reply> campaign = raft.campaignFor(term);
-                        if (campaign == null) {
-                            fail(callback, "the term is over");
-                            return;
-                        }
-                        passed = campaign.onAck(peer, from, lastIndex, reply, raft.voters(), System.nanoTime());
+                    List<RaftReply> passed = List.of(reply);
+                    if (response.getSuccess() && lastIndex > raft.commitIndex()) {
+                        LogPoint last = new LogPoint(lastIndex, lastTerm);
+                        passed = raft.rejoin.onAck(term, peer, from, last, reply, raft.voters(), System.nanoTime());
                     }
                     // The usual acknowledgement commits on the thread that read it, with no hand-off.
                     boolean reentrant = sending.get() && Thread.currentThread().equals(sender);
@@ -128,7 +118,7 @@ final class RaftSender {
     }
 
     /** JRaft sends more for each reply that it gets. One about committed entries can wait without holding up any commit. */
-    private boolean heldForPace(Reply reply, long lastIndex, int bytes, long sentNanos) {
+    private boolean heldForPace(RaftReply reply, long lastIndex, int bytes, long sentNanos) {
         long behind = raft.commitIndex() - lastIndex;
         if (behind < 0) pace.onCommitting(System.nanoTime(), sentNanos, bytes);
         long waitNanos = behind < FAR_BEHIND ? 0 : pace.onCatchingUp(System.nanoTime(), bytes);
@@ -148,11 +138,11 @@ final class RaftSender {
                 raft.voteTimeout(),
                 callback,
                 (from, response) -> {
-                    Reply reply = new Reply(callback, response);
-                    Campaign<Reply> campaign = raft.campaignFor(vote.getTerm());
+                    RaftReply reply = new RaftReply(callback, response);
                     if (!response.getGranted()) release(List.of(reply));
-                    else if (campaign != null)
-                        release(campaign.onVote(peer, from, reply, raft.voters(), System.nanoTime()));
+                    else
+                        release(raft.rejoin.onVote(
+                                vote.getTerm(), peer, from, reply, raft.voters(), System.nanoTime()));
                 });
     }
 
@@ -166,7 +156,7 @@ final class RaftSender {
                 parser,
                 timeout,
                 callback,
-                (_, response) -> release(List.of(new Reply(callback, response))));
+                (_, response) -> release(List.of(new RaftReply(callback, response))));
     }
 
     private <T extends Message> void call(
@@ -198,8 +188,8 @@ final class RaftSender {
         });
     }
 
-    void release(List<Reply> replies) {
-        if (!replies.isEmpty()) pool.execute(() -> replies.forEach(Reply::deliver));
+    void release(List<RaftReply> replies) {
+        if (!replies.isEmpty()) pool.execute(() -> replies.forEach(RaftReply::deliver));
     }
 
     void fail(InvokeCallback callback, String reason) {

@@ -9,10 +9,10 @@ public final class Services {
     public static final int REPORT = 2;
     public static final int MEMBERSHIP = 3;
     public static final int PULSE = 4;
-    static final int ENTRIES = 8;
-    static final int HEARTBEAT = 9;
-    static final int VOTE = 10;
-    static final int TIMEOUT_NOW = 11;
+    public static final int ENTRIES = 8;
+    public static final int HEARTBEAT = 9;
+    public static final int VOTE = 10;
+    public static final int TIMEOUT_NOW = 11;
 
     private Services() {}
 }

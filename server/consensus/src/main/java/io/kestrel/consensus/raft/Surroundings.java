@@ -1,15 +1,7 @@
 package io.kestrel.consensus.raft;
 
-import io.kestrel.consensus.rejoin.Credentials;
-import java.util.Map;
-
 /** What Raft needs from the node around it. No method may block. */
 public interface Surroundings {
-    Credentials credentials();
-
-    /** The last boot id heard from each peer. */
-    Map<String, Long> knownBoots();
-
     /** Whether the disk can be expected to take a vote. */
     boolean canVote();
 

@@ -13,5 +13,7 @@
  *   <li><b>One grant a term,</b> even to the same candidate ({@link Grants}).
  *   <li><b>Confirm.</b> A process is confirmed once it has applied, and holds on disk, an entry that names its boot id.
  * </ol>
+ *
+ * <p>{@link Rejoin} applies them for one process.
  */
 package io.kestrel.consensus.rejoin;

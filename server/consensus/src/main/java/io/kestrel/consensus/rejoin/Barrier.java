@@ -1,4 +1,4 @@
-package io.kestrel.consensus.raft;
+package io.kestrel.consensus.rejoin;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
@@ -21,11 +21,11 @@ public record Barrier(Set<Long> boots, Map<String, String> addresses) {
     /** JRaft has one type for all our entries. A batch begins with 16 bytes of its hash, and so never with these. */
     private static final byte[] MARK = "kestrel barrier1".getBytes(StandardCharsets.US_ASCII);
 
-    static boolean isOne(byte[] payload) {
+    public static boolean isOne(byte[] payload) {
         return payload.length >= MARK.length && Arrays.equals(payload, 0, MARK.length, MARK, 0, MARK.length);
     }
 
-    byte[] toBytes() {
+    public byte[] toBytes() {
         Encoder out = new Encoder().textMap(addresses).number(boots.size());
         boots.forEach(out::number);
         byte[] body = out.toBytes();
@@ -35,7 +35,7 @@ public record Barrier(Set<Long> boots, Map<String, String> addresses) {
                 .array();
     }
 
-    static Barrier parse(byte[] payload) {
+    public static Barrier parse(byte[] payload) {
         Decoder in = new Decoder(Arrays.copyOfRange(payload, MARK.length, payload.length));
         Map<String, String> addresses = in.textMap();
         Set<Long> boots = new HashSet<>();

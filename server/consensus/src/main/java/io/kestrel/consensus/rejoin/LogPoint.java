@@ -1,4 +1,4 @@
-package io.kestrel.consensus.raft;
+package io.kestrel.consensus.rejoin;
 
 /** Names one entry: no two differ that have the same index and term. Ordered as Raft compares logs. */
 public record LogPoint(long index, long term) implements Comparable<LogPoint> {
