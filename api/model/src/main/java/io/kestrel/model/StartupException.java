@@ -1,7 +1,7 @@
 package io.kestrel.model;
 
 /** A node cannot start. The message is for an operator and says what to do. */
-public final class StartupException extends RuntimeException {
+public class StartupException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public StartupException(String message) {

@@ -28,6 +28,8 @@ final class Bookkeeper {
         long now = context.clock().nanos();
         if (context.self().rejoin().isDueConfirmation(raft.durableIndex())) {
             files.start(this::confirm);
+        } else if (!context.format().isSaved()) {
+            files.start(context.format()::save);
         } else if (now >= nextCheckpointNanos && raft.durableIndex() > checkpointedIndex) {
             nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
             checkpoint(raft);
@@ -38,6 +40,7 @@ final class Bookkeeper {
         files.start(() -> {
             Checkpoint checkpoint = raft.checkpoint();
             if (checkpoint.index() <= checkpointedIndex) return;
+            context.format().save();
             folder.saveCheckpoint(checkpoint);
             checkpointedIndex = checkpoint.index();
         });

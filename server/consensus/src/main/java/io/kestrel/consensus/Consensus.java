@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.log.EntryFormat;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
@@ -55,6 +56,14 @@ public interface Consensus extends AutoCloseable {
      * @param onDropped a hint that the batch may never commit. It still may.
      */
     void propose(long term, byte[] batch, Runnable onDropped);
+
+    /**
+     * The newest {@link EntryFormat} that the leader may write now. Once {@link Listener#onLeaderStart} has been called, it
+     * is no older than any entry in the log. It never falls, and costs one read of memory.
+     */
+    default int writableFormat() {
+        return EntryFormat.NEWEST;
+    }
 
     /** On the leader: completes with its index once applied, when every earlier proposal has been applied or lost. */
     CompletableFuture<Long> barrier(long term);

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.rejoin.Quorum;
@@ -16,6 +17,7 @@ record Context(
         Quorum quorum,
         PeerNetwork network,
         AddressBook addresses,
+        AgreedFormat format,
         Self self,
         AwakeClock clock,
         LeaderWatch watch,

@@ -146,6 +146,11 @@ final class Founding {
     private void saveHistory(UUID history, Map<String, String> founders) {
         Identity known = folder.identity();
         if (known != null && known.history().equals(history)) {
+            if (pledgedSinceBoot) {
+                // Every founder has pledged that it reads the same formats.
+                context.format().raiseTo(context.network().versions().newestFormat());
+                context.format().save();
+            }
             folder.saveIdentity(known.withStage(Stage.FOUNDER));
             // A process that is older than the history has forgotten none of it.
             context.self().raiseTo(pledgedSinceBoot ? Standing.VOUCHED : Standing.UNCONFIRMED);
@@ -163,6 +168,7 @@ final class Founding {
                 .textMap(voters())
                 .uuid(proposal)
                 .text(startingPoint())
+                .number(context.network().versions().newestFormat())
                 .toBytes();
         if (voter.equals(context.id())) {
             onRequest(new Decoder(request));
@@ -187,7 +193,7 @@ final class Founding {
         }
         switch (step) {
             case LEAD -> lead();
-            case PLEDGE -> pledge(in.uuid(), in.text());
+            case PLEDGE -> pledge(in.uuid(), in.text(), in.number());
         }
     }
 
@@ -199,8 +205,15 @@ final class Founding {
         }
     }
 
-    private synchronized void pledge(UUID history, String leadersStartingPoint) {
+    private synchronized void pledge(UUID history, String leadersStartingPoint, long leadersFormat) {
         requireEmpty();
+        int format = context.network().versions().newestFormat();
+        if (format != leadersFormat) {
+            throw InvalidRequestException.malformed(
+                    "cluster",
+                    "%s reads entry formats up to %d, but the first voter up to %d. Found a cluster with one release on every voter."
+                            .formatted(context.id(), format, leadersFormat));
+        }
         if (!leadersStartingPoint.equals(startingPoint())) {
             throw InvalidRequestException.malformed(
                     "cluster",

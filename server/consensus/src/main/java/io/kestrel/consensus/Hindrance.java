@@ -19,6 +19,8 @@ record Hindrance(Voter voter, Context context, Supervisor supervisor) {
     @Nullable
     String describe() {
         Voters voters = voter.voters();
+        if (voter.leader() == null && context.network().whyTooOld() instanceof String tooOld)
+            return "a newer release. " + tooOld;
         if (voter.history() == null) {
             return supervisor.founding().isRestored()
                     ? Diagnosis.restored(voters.all(), context.id(), supervisor.peers())

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.Raft;
@@ -43,6 +44,7 @@ final class Supervisor implements Surroundings {
     private final Chore files;
     private final Search search;
     private final Bookkeeper bookkeeper;
+    private final FormatUpgrade formatUpgrade;
     private final Thread thread;
     private final long startedMillis = System.currentTimeMillis();
     private final AtomicBoolean failed = new AtomicBoolean();
@@ -70,6 +72,7 @@ final class Supervisor implements Surroundings {
         files = new Chore(context.pool(), this::onFatal);
         search = new Search(context, canvass, this::report, new Chore(context.pool(), this::onFatal));
         bookkeeper = new Bookkeeper(context, folder, log, files);
+        formatUpgrade = new FormatUpgrade(context);
         thread = Thread.ofPlatform().daemon().name(context.id() + "-consensus").unstarted(this::run);
         if (folder.history() != null) onHistory();
     }
@@ -101,6 +104,10 @@ final class Supervisor implements Surroundings {
 
     Map<String, Report> peers() {
         return canvass.latest();
+    }
+
+    FormatUpgrade formatUpgrade() {
+        return formatUpgrade;
     }
 
     /** Why Raft cannot start, if something is in its way. */
@@ -233,6 +240,7 @@ final class Supervisor implements Surroundings {
         if (leading != null) {
             context.watch().onPulse(context.id(), leading.term());
             leading.tick();
+            formatUpgrade.tick(running, leading.term());
         } else {
             context.watch().onGone(context.id());
         }
@@ -267,6 +275,11 @@ final class Supervisor implements Surroundings {
 
     private Credentials credentials() {
         return context.self().credentials();
+    }
+
+    @Override
+    public AgreedFormat format() {
+        return context.format();
     }
 
     @Override

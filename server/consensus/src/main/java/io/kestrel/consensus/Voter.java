@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.Membership.Change;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
@@ -53,6 +54,7 @@ final class Voter implements Consensus {
         Stream.concat(Stream.of(id), options.voters().keySet().stream()).forEach(Voter::requireNodeId);
 
         folder = DataFolder.inspect(options.directory(), network.cluster(), id);
+        var format = new AgreedFormat(options.directory(), network);
         folder.recover(log);
         Identity identity = folder.identity();
         boolean whole = identity != null && folder.history() != null && !identity.lostData();
@@ -68,6 +70,7 @@ final class Voter implements Consensus {
                 quorum,
                 network,
                 new AddressBook(options.voters(), folder.bootCheckpoint().addresses()),
+                format,
                 new Self(log, options.diskStallLimit(), new Rejoin<>(id, credentials, quorum)),
                 clock,
                 new LeaderWatch(options.electionTimeout(), clock::nanos),
@@ -105,6 +108,11 @@ final class Voter implements Consensus {
         Raft raft = supervisor.raft();
         if (raft == null) context.pool().execute(onDropped);
         else raft.propose(term, batch, onDropped);
+    }
+
+    @Override
+    public int writableFormat() {
+        return context.format().current();
     }
 
     @Override
@@ -224,6 +232,7 @@ final class Voter implements Consensus {
         details.put(
                 "rollbackTolerance",
                 context.quorum().toleranceAmong(voters().current().size()));
+        details.put("voterVersions", supervisor.formatUpgrade().details(voters().all()));
         details.put("bootIndex", bootIndex());
         details.put("filesSetAside", folder.setAsideAtStart());
         Raft raft = supervisor.raft();
@@ -284,7 +293,7 @@ final class Voter implements Consensus {
 
     @Override
     public List<String> mendFiles() {
-        return folder.mend();
+        return Stream.concat(folder.mend().stream(), context.format().mend().stream()).toList();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.peer.Versions;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -68,6 +69,7 @@ final class TestNode {
     UnaryOperator<Path> disk = UnaryOperator.identity();
     LogOptions logOptions = LogOptions.tiny();
     String clusterName = "test";
+    Versions versions = Versions.CURRENT;
     private final TestCluster cluster;
     private volatile @Nullable Running process;
 
@@ -82,7 +84,7 @@ final class TestNode {
         Path folder = disk.apply(directory);
         Consensus.checkFolder(folder, clusterName, id);
         PeerNetwork network = PeerNetwork.open(
-                PeerOptions.of(clusterName, self, address).withSockets(cluster.wires.socketsOf(address)));
+                PeerOptions.of(clusterName, self, address).withSockets(cluster.wires.socketsOf(address)).withVersions(versions));
         SegmentLog log = null;
         try {
             log = SegmentLog.open(folder.resolve("log"), logOptions);

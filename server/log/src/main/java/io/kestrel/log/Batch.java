@@ -92,6 +92,8 @@ public final class Batch {
     static Batch parseChecksummed(byte[] bytes) {
         if (bytes.length < HEADER_BYTES) throw new MalformedBatchException("shorter than a header");
         int version = Bytes.getInt(bytes, VERSION);
+        if (version > EntryFormat.NEWEST && digest(bytes).equals(getHash(bytes, HASH)))
+            throw new NewerFormatException("a batch of events", version, EntryFormat.NEWEST);
         if (version != FORMAT_VERSION) throw new MalformedBatchException("unknown format version " + version);
         int eventCount = Bytes.getInt(bytes, EVENT_COUNT);
         long first = Bytes.getLong(bytes, FIRST_POSITION);

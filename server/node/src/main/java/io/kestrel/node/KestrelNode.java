@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -42,6 +43,7 @@ public final class KestrelNode implements AutoCloseable {
     private KestrelNode(NodeConfig config, Ordering ordering) {
         this.config = config;
         this.ordering = ordering;
+        FormatFile.inspect(config.folder(), config.peer().versions().newestFormat());
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
         ReplicaFile.inspect(config);
         lock = Room.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));

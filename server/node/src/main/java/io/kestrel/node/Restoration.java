@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import io.kestrel.log.EntryFormat;
+import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
@@ -26,13 +28,15 @@ public final class Restoration implements AutoCloseable {
 
     private final FolderLock lock;
     private final RestoreMark mark;
+    private final FormatFile format;
     private final SegmentLog log;
     private final List<LogEntry> unwritten = new ArrayList<>();
     private long unwrittenBytes;
 
-    private Restoration(FolderLock lock, RestoreMark mark, SegmentLog log) {
+    private Restoration(FolderLock lock, RestoreMark mark, FormatFile format, SegmentLog log) {
         this.lock = lock;
         this.mark = mark;
+        this.format = format;
         this.log = log;
     }
 
@@ -44,7 +48,7 @@ public final class Restoration implements AutoCloseable {
             var mark = new RestoreMark(folder);
             mark.begin();
             return new Restoration(
-                    lock, mark, SegmentLog.open(folder.toAbsolutePath().resolve("log"), LogOptions.defaults()));
+                    lock, mark, FormatFile.inspect(folder, EntryFormat.NEWEST), SegmentLog.open(folder.toAbsolutePath().resolve("log"), LogOptions.defaults()));
         } catch (RuntimeException e) {
             lock.close();
             throw e;
@@ -52,6 +56,7 @@ public final class Restoration implements AutoCloseable {
     }
 
     public void add(Batch batch) {
+        format.raiseTo(EntryFormat.ofBatch(batch.bytes()));
         unwritten.add(new LogEntry(
                 log.lastIndex() + unwritten.size() + 1, RestoreMark.TERM, LogEntry.Kind.BATCH, batch.bytes()));
         unwrittenBytes += batch.bytes().length;

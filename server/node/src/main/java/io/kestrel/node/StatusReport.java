@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -59,6 +60,8 @@ record StatusReport(
 
     private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
+        details.put("release", Versions.CURRENT.release());
+        details.put("entryFormat", consensus.writableFormat());
         details.put("indexHead", state.indexer().reached());
         if (progress != null) details.put("catchUp", progress.details());
         details.put("indexRebuilds", state.indexer().rebuilds());

@@ -1,5 +1,6 @@
 package io.kestrel.cli.node;
 
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.consensus.ConsensusOptions;
@@ -128,6 +129,13 @@ final class NodeOptions {
     Integer electionTimeoutMillis;
 
     @Option(
+            names = "--max-entry-format",
+            paramLabel = "N",
+            description =
+                    "Keeps the cluster from moving past this format of log entries, so that an upgrade can still be undone. Default: the newest.")
+    int maxEntryFormat = Versions.CURRENT.newestFormat();
+
+    @Option(
             names = "--event-loops",
             paramLabel = "N",
             description =
@@ -159,7 +167,7 @@ final class NodeOptions {
                 reachable(advertisedHttp, http, self),
                 replicaOf == null);
         return NodeConfig.of(
-                        PeerOptions.of(cluster, member, peer.toString()).withSockets(security.peerSockets(cluster)),
+                        PeerOptions.of(cluster, member, peer.toString()).withSockets(security.peerSockets(cluster)).withVersions(Versions.CURRENT.readingUpTo(atLeast(1, "--max-entry-format", maxEntryFormat))),
                         consensus(self))
                 .withTree(tree())
                 .withSize(sizes.size());

@@ -43,7 +43,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static String describe(Survey survey) {
-        var table = new Table("NODE", "GRPC", "ROLE", "READY", "TERM", "HEAD");
+        var table = new Table("NODE", "GRPC", "ROLE", "READY", "TERM", "HEAD", "RELEASE");
         survey.answers()
                 .forEach((address, answer) -> answer.ifPresentOrElse(
                         status -> table.add(
@@ -52,11 +52,12 @@ public final class StatusCommand implements Callable<Integer> {
                                 role(status),
                                 status.ready() ? "yes" : "no",
                                 status.term(),
-                                status.head()),
-                        () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-")));
+                                status.head(),
+ status.details().getOrDefault("release", "?")),
+                        () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-", "-")));
         for (Member member : survey.voters()) {
             if (member.grpcAddress().isEmpty() && survey.statusOf(member.id()).isEmpty())
-                table.add(member.id(), "?", "not heard from", "no", "-", "-");
+                table.add(member.id(), "?", "not heard from", "no", "-", "-", "-");
         }
         return table
                 + survey.statuses().stream()

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.peer;
 
+import io.kestrel.log.EntryFormat;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
@@ -11,31 +12,58 @@ import java.net.ProtocolException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The first frame each way. Its service byte is the protocol version, so that a later version can change the rest. */
-record Hello(String cluster, @Nullable UUID history, Member member, Lane lane) {
-    static final int PROTOCOL_VERSION = 1;
-
+/**
+ * The first frame each way. Every release must be able to read every other's, so fields are only ever added at its end.
+ * Its service byte is the sender's newest protocol.
+ *
+ * @param formatInUse the newest entry format that the sender knows its cluster to have agreed on
+ */
+record Hello(String cluster, @Nullable UUID history, Member member, Lane lane, Versions versions, int formatInUse) {
     private static final int MAX_BYTES = 4096;
 
     Frame toFrame() {
         Encoder out =
                 new Encoder().text(cluster).optionalUuid(history).member(member).choice(lane);
-        return new Frame(Frame.Type.HELLO, PROTOCOL_VERSION, 0, out.toBytes());
+        out.text(versions.release())
+                .number(versions.oldestProtocol())
+                .number(versions.newestFormat())
+                .number(formatInUse);
+        return new Frame(Frame.Type.HELLO, versions.newestProtocol(), 0, out.toBytes());
     }
 
     static Hello readFrom(InputStream stream) throws IOException {
         Frame frame = Frame.readFrom(stream, MAX_BYTES, () -> {});
         if (frame.type() != Frame.Type.HELLO) throw new ProtocolException("the peer did not introduce itself");
-        if (frame.service() != PROTOCOL_VERSION) {
-            throw new ProtocolException(
-                    "the peer speaks protocol " + frame.service() + ", and this node " + PROTOCOL_VERSION);
-        }
         try {
             Decoder in = new Decoder(frame.payload());
-            return new Hello(in.text(), in.optionalUuid(), in.member(), in.choice(Lane.values()));
+            String cluster = in.text();
+            UUID history = in.optionalUuid();
+            Member member = in.member();
+            Lane lane = in.choice(Lane.values());
+            if (frame.service() <= Versions.BEFORE_RANGES.newestProtocol())
+                return new Hello(cluster, history, member, lane, Versions.BEFORE_RANGES, EntryFormat.OLDEST);
+            var versions = new Versions(in.text(), (int) in.number(), frame.service(), (int) in.number());
+            return new Hello(cluster, history, member, lane, versions, (int) in.number());
         } catch (MalformedException e) {
             throw new ProtocolException("the peer's introduction is malformed: " + e.getMessage());
         }
+    }
+
+    /** Why the sender of this is too old to work with the sender of {@code other}, or null if it is not. */
+    @Nullable
+    String tooOldFor(Hello other) {
+        String lack;
+        if (versions.newestProtocol() < other.versions.oldestProtocol()) {
+            lack = "speaks protocol %d at most, and %s needs %d"
+                    .formatted(versions.newestProtocol(), other.member.id(), other.versions.oldestProtocol());
+        } else if (versions.newestFormat() < other.formatInUse) {
+            lack = "reads entry format %d at most, and the cluster writes %d"
+                    .formatted(versions.newestFormat(), other.formatInUse);
+        } else {
+            return null;
+        }
+        return "%s (release %s) is too old for this cluster: it %s. Start it with release %s, and no --max-entry-format."
+                .formatted(member.id(), versions.release(), lack, other.versions.release());
     }
 
     /** Why a node of this cluster and history must not talk to the sender, or null if it may. */

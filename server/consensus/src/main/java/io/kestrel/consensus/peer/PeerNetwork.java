@@ -1,5 +1,7 @@
 package io.kestrel.consensus.peer;
 
+import java.util.Objects;
+import io.kestrel.log.EntryFormat;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.model.Member;
@@ -71,6 +73,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
     private final LongAdder sentBytes = new LongAdder();
     private volatile @Nullable UUID history;
+    private volatile int formatInUse = EntryFormat.OLDEST;
     private volatile Consumer<String> onControlLaneClosed = id -> {};
     private volatile boolean closed;
 
@@ -115,6 +118,10 @@ public final class PeerNetwork implements AutoCloseable {
 
     public String cluster() {
         return options.cluster();
+    }
+
+    public Versions versions() {
+        return options.versions();
     }
 
     /** All requests and replies so far. */
@@ -172,6 +179,16 @@ public final class PeerNetwork implements AutoCloseable {
     /** From now on, talks only to nodes of this history and to those that have none yet. Consensus calls it on voters. */
     public void setHistory(UUID history) {
         this.history = history;
+        dropUnacceptablePeers();
+    }
+
+    /** From now on, talks only to nodes that can read this entry format. */
+    public void setFormatInUse(int format) {
+        formatInUse = format;
+        dropUnacceptablePeers();
+    }
+
+    private void dropUnacceptablePeers() {
         for (Incoming connection : incoming) {
             Hello peer = connection.peer();
             if (peer != null && objectionTo(peer) != null) connection.link.close();
@@ -190,6 +207,23 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null ? null : hello.history();
     }
 
+    /** What the node at this address could speak and read when this one last connected to it. */
+    public @Nullable Versions versionsAt(String peerAddress) {
+        Hello hello = heardAt.get(peerAddress);
+        return hello == null || isForeign(hello) ? null : hello.versions();
+    }
+
+    /** Says so, if a node of this cluster has shown that this one is too old for it. */
+    public @Nullable String whyTooOld() {
+        Hello own = hello(history, Lane.CALLS);
+        return heardAt.values().stream()
+                .filter(peer -> !isForeign(peer))
+                .map(own::tooOldFor)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Hears the id of a peer whose control connection ends: the first sign that its process has died. */
     public void onControlLaneClosed(Consumer<String> observer) {
         onControlLaneClosed = observer;
@@ -198,7 +232,7 @@ public final class PeerNetwork implements AutoCloseable {
     private Outgoing connect(Route route) {
         try {
             Outgoing connection = new Outgoing(route.address, options);
-            Hello own = new Hello(options.cluster(), route.history, options.self(), route.lane);
+            Hello own = hello(route.history, route.lane);
             thread(route.lane + "-to-" + route.address)
                     .start(() -> connection.run(host, own, peer -> {
                         if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
@@ -212,7 +246,17 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private @Nullable String objectionTo(Hello peer) {
-        return peer.objection(options.cluster(), history);
+        if (peer.objection(options.cluster(), history) instanceof String foreign) return foreign;
+        Hello own = hello(history, Lane.CALLS);
+        return own.tooOldFor(peer) instanceof String tooOld ? tooOld : peer.tooOldFor(own);
+    }
+
+    private boolean isForeign(Hello peer) {
+        return peer.objection(options.cluster(), history) != null;
+    }
+
+    private Hello hello(@Nullable UUID shown, Lane lane) {
+        return new Hello(options.cluster(), shown, options.self(), lane, options.versions(), formatInUse);
     }
 
     private void accept() {
@@ -237,7 +281,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     private void serve(Incoming connection) {
         try {
-            connection.run(new Hello(options.cluster(), history, options.self(), Lane.CALLS), peer -> {
+            connection.run(hello(history, Lane.CALLS), peer -> {
                 strangers.leave(connection);
                 return objectionTo(peer);
             });

@@ -11,20 +11,24 @@ import java.time.Duration;
  *     sends its pings four times as often.
  */
 public record PeerOptions(
-        String cluster, Member self, String listenAddress, int maxQueuedBytes, Duration silenceLimit, Sockets sockets) {
+        String cluster, Member self, String listenAddress, int maxQueuedBytes, Duration silenceLimit, Sockets sockets, Versions versions) {
     public static PeerOptions of(String cluster, Member self, String listenAddress) {
-        return new PeerOptions(cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN);
+        return new PeerOptions(cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN, Versions.CURRENT);
     }
 
     public PeerOptions withMaxQueuedBytes(int bytes) {
-        return new PeerOptions(cluster, self, listenAddress, bytes, silenceLimit, sockets);
+        return new PeerOptions(cluster, self, listenAddress, bytes, silenceLimit, sockets, versions);
     }
 
     public PeerOptions withSilenceLimit(Duration limit) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, limit, sockets);
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, limit, sockets, versions);
     }
 
     public PeerOptions withSockets(Sockets source) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, source);
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, source, versions);
+    }
+
+    public PeerOptions withVersions(Versions own) {
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, own);
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.log.EntryFormat;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -82,24 +83,29 @@ final class Applier extends StateMachineAdapter {
         for (; entries.hasNext(); entries.next()) {
             long index = entries.getIndex();
             byte[] payload = EntryCodec.payload(entries.getData());
-            boolean isBarrier = Barrier.isOne(payload);
-            if (!apply(index, entries.getTerm(), isBarrier ? null : payload)) {
+            Barrier barrier = Barrier.isOne(payload) ? Barrier.parse(payload) : null;
+            int format = barrier != null ? barrier.format() : EntryFormat.ofBatch(payload);
+            if (!apply(index, entries.getTerm(), format, barrier != null ? null : payload)) {
                 entries.setErrorAndRollback(1, new Status(RaftError.ESHUTDOWN, "this node is stopping"));
                 return;
             }
-            if (isBarrier) rejoin.onApplied(Barrier.parse(payload), index);
-            if (entries.done() instanceof Awaited barrier) barrier.applied.complete(index);
+            if (barrier != null) rejoin.onApplied(barrier, index);
+            if (entries.done() instanceof Awaited awaited) awaited.applied.complete(index);
         }
     }
 
     /** JRaft has applied through this index. It keeps changes of membership to itself, so the last may be news. */
     void onRunApplied(long index, LongUnaryOperator termAt) {
-        if (index > appliedIndex && !stopped) apply(index, termAt.applyAsLong(index), null);
+        if (index > appliedIndex && !stopped) apply(index, termAt.applyAsLong(index), EntryFormat.OLDEST, null);
         surroundings.onApplied(index);
     }
 
-    private boolean apply(long index, long term, byte @Nullable [] batch) {
-        if (!tell(() -> listener.onApply(index, term, batch))) return false;
+    private boolean apply(long index, long term, int format, byte @Nullable [] batch) {
+        boolean told = tell(() -> {
+            surroundings.format().raiseTo(format);
+            listener.onApply(index, term, batch);
+        });
+        if (!told) return false;
         durability.onApplied(index, term);
         appliedIndex = index;
         for (Waiter waiter; (waiter = takeWaiterThrough(index)) != null; ) waiter.applied.complete(waiter.index);

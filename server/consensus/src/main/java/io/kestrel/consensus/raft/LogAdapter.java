@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LogAdapter implements LogStorage {
     private final SegmentLog log;
     private final AddressBook addresses;
+    private final AgreedFormat format;
     private final Durability durability;
     private final DamagePolicy damage;
     private final Consumer<LogPoint> onFlushed;
@@ -29,12 +30,14 @@ final class LogAdapter implements LogStorage {
     LogAdapter(
             SegmentLog log,
             AddressBook addresses,
+            AgreedFormat format,
             Durability durability,
             DamagePolicy damage,
             Consumer<LogPoint> onFlushed,
             Consumer<Throwable> onFatal) {
         this.log = log;
         this.addresses = addresses;
+        this.format = format;
         this.durability = durability;
         this.damage = damage;
         this.onFlushed = onFlushed;
@@ -49,7 +52,7 @@ final class LogAdapter implements LogStorage {
             if (entry.kind() == io.kestrel.log.LogEntry.Kind.CONFIGURATION) {
                 configurationsAtBoot.add(EntryCodec.configuration(index, entry.term(), EntryCodec.votersIn(entry)));
             }
-            learnAddresses(entry);
+            readIfBarrier(entry);
         }
         durability.onDiskEndsAt(new LogPoint(log.lastIndex(), log.termAt(log.lastIndex())));
     }
@@ -95,7 +98,7 @@ final class LogAdapter implements LogStorage {
     public int appendEntries(List<LogEntry> entries) {
         try {
             var stored = entries.stream().map(EntryCodec::toStored).toList();
-            stored.forEach(this::learnAddresses);
+            stored.forEach(this::readIfBarrier);
             log.append(stored);
             LogPoint last =
                     new LogPoint(stored.getLast().index(), stored.getLast().term());
@@ -134,7 +137,11 @@ final class LogAdapter implements LogStorage {
     @Override
     public void shutdown() {}
 
-    private void learnAddresses(io.kestrel.log.LogEntry entry) {
-        if (entry.kind() == io.kestrel.log.LogEntry.Kind.BARRIER) addresses.learn(Barrier.parse(entry.payload()));
+    private void readIfBarrier(io.kestrel.log.LogEntry entry) {
+        if (entry.kind() != io.kestrel.log.LogEntry.Kind.BARRIER) return;
+        Barrier barrier = Barrier.parse(entry.payload());
+        // A node that went back to an older release a moment ago must not help to commit a format that it cannot read.
+        format.requireReadable(barrier.format());
+        addresses.learn(barrier);
     }
 }

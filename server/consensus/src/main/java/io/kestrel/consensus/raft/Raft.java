@@ -93,7 +93,7 @@ public final class Raft {
         knownVoters = new KnownVoters(firstConfiguration, firstVoters);
         durability = new Durability(log, new LogPoint(checkpoint.index(), checkpoint.term()));
         damage = new DamagePolicy(this::isApplying, () -> stopping);
-        LogAdapter storage = new LogAdapter(log, addresses, durability, damage, this::onFlushed, this::onFatal);
+        LogAdapter storage = new LogAdapter(log, addresses, surroundings.format(), durability, damage, this::onFlushed, this::onFatal);
         storage.readAfter(checkpoint);
         votes = new VoteAdapter(
                 folder, log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);
@@ -204,7 +204,8 @@ public final class Raft {
 
     public CompletableFuture<Long> propose(long term, Barrier barrier) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
-        submit(term, barrier.toBytes(), new Applier.Awaited(applied));
+        // Every barrier repeats the format, for nodes that were not there when the founders agreed on it.
+        submit(term, barrier.withFormat(surroundings.format().current()).toBytes(), new Applier.Awaited(applied));
         return applied;
     }
 

@@ -2,6 +2,8 @@ package io.kestrel.consensus.raft;
 
 /** What Raft needs from the node around it. No method may block. */
 public interface Surroundings {
+    AgreedFormat format();
+
     /** Whether the disk can be expected to take a vote. */
     boolean canVote();
 

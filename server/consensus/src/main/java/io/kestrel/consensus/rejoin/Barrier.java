@@ -14,12 +14,22 @@ import java.util.Set;
  *
  * @param boots the processes that it confirms
  * @param addresses where voters that are about to be added can be reached
+ * @param format an entry format that may be written once this is committed, or 0
  */
-public record Barrier(Set<Long> boots, Map<String, String> addresses) {
+public record Barrier(Set<Long> boots, Map<String, String> addresses, int format) {
     public static final Barrier PLAIN = new Barrier(Set.of(), Map.of());
 
     /** JRaft has one type for all our entries. A batch begins with 16 bytes of its hash, and so never with these. */
     private static final byte[] MARK = "kestrel barrier1".getBytes(StandardCharsets.US_ASCII);
+
+    public Barrier(Set<Long> boots, Map<String, String> addresses) {
+        this(boots, addresses, 0);
+    }
+
+    /** The same, agreeing on at least this format. */
+    public Barrier withFormat(int least) {
+        return new Barrier(boots, addresses, Math.max(format, least));
+    }
 
     public static boolean isOne(byte[] payload) {
         return payload.length >= MARK.length && Arrays.equals(payload, 0, MARK.length, MARK, 0, MARK.length);
@@ -28,7 +38,7 @@ public record Barrier(Set<Long> boots, Map<String, String> addresses) {
     public byte[] toBytes() {
         Encoder out = new Encoder().textMap(addresses).number(boots.size());
         boots.forEach(out::number);
-        byte[] body = out.toBytes();
+        byte[] body = out.number(format).toBytes();
         return ByteBuffer.allocate(MARK.length + body.length)
                 .put(MARK)
                 .put(body)
@@ -40,6 +50,6 @@ public record Barrier(Set<Long> boots, Map<String, String> addresses) {
         Map<String, String> addresses = in.textMap();
         Set<Long> boots = new HashSet<>();
         for (long left = in.number(); left > 0; left--) boots.add(in.number());
-        return new Barrier(boots, addresses);
+        return new Barrier(boots, addresses, in.hasMore() ? (int) in.number() : 0);
     }
 }

@@ -18,6 +18,11 @@ public final class Decoder {
         buffer = ByteBuffer.wrap(bytes);
     }
 
+    /** Whether there is a field that earlier releases did not write. */
+    public boolean hasMore() {
+        return buffer.hasRemaining();
+    }
+
     public long number() {
         return need(Long.BYTES).getLong();
     }

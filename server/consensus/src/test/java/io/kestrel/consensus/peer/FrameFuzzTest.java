@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class FrameFuzzTest {
     private static final Hello HELLO =
-            new Hello("test", new UUID(1, 2), new Member("n1", "a:1", "b:2", "c:3", true), PeerNetwork.Lane.BULK);
+            new Hello("test", new UUID(1, 2), new Member("n1", "a:1", "b:2", "c:3", true), PeerNetwork.Lane.BULK, Versions.CURRENT, 1);
 
     private static byte[] bytesOf(Frame frame) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -45,7 +45,7 @@ class FrameFuzzTest {
         int refused = 0;
         for (long seed = 0; seed < 50_000; seed++) {
             byte[] payload = Mutations.of(HELLO.toFrame().payload(), seed);
-            byte[] bytes = bytesOf(new Frame(Frame.Type.HELLO, Hello.PROTOCOL_VERSION, 0, payload));
+            byte[] bytes = bytesOf(new Frame(Frame.Type.HELLO, Versions.CURRENT.newestProtocol(), 0, payload));
             try {
                 Hello.readFrom(new ByteArrayInputStream(bytes));
             } catch (IOException e) {
@@ -56,12 +56,27 @@ class FrameFuzzTest {
     }
 
     @Test
-    void anotherVersionOrAnOversizedFrameIsRefused() throws IOException {
-        byte[] later = bytesOf(new Frame(Frame.Type.HELLO, 2, 0, HELLO.toFrame().payload()));
+    void aLaterReleaseMayAddFields() throws IOException {
+        byte[] payload = HELLO.toFrame().payload();
+        byte[] later = bytesOf(new Frame(Frame.Type.HELLO, 9, 0, Arrays.copyOf(payload, payload.length + 20)));
+
+        Hello hello = Hello.readFrom(new ByteArrayInputStream(later));
+
+        assertThat(hello.versions().protocolWith(Versions.CURRENT)).hasValue(Versions.CURRENT.newestProtocol());
+    }
+
+    @Test
+    void aBuildFromBeforeTheRangesIsTooOld() throws IOException {
+        byte[] earlier = bytesOf(new Frame(Frame.Type.HELLO, 1, 0, HELLO.toFrame().payload()));
+
+        assertThat(Hello.readFrom(new ByteArrayInputStream(earlier)).tooOldFor(HELLO))
+                .contains("speaks protocol 1 at most");
+    }
+
+    @Test
+    void anOversizedFrameIsRefused() throws IOException {
         byte[] large = bytesOf(new Frame(Frame.Type.HELLO, 1, 0, new byte[5000]));
 
-        assertThatThrownBy(() -> Hello.readFrom(new ByteArrayInputStream(later)))
-                .hasMessageContaining("protocol 2");
         assertThatThrownBy(() -> Hello.readFrom(new ByteArrayInputStream(large)))
                 .hasMessageContaining("length 5000");
     }

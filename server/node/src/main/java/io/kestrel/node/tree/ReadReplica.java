@@ -1,5 +1,7 @@
 package io.kestrel.node.tree;
 
+import java.util.stream.Stream;
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.Listener;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -29,6 +31,7 @@ public final class ReadReplica implements Consensus {
     private final SegmentLog log;
     private final PeerNetwork network;
     private final ReplicaFile file;
+    private final AgreedFormat format;
     private final Tail tail;
     private final Place place;
     private final Dispute dispute;
@@ -43,7 +46,8 @@ public final class ReadReplica implements Consensus {
         this.network = network;
         file = ReplicaFile.inspect(config);
         if (file.history() instanceof UUID history) network.setHistory(history);
-        tail = new Tail(log, Math.max(LEAST_TAIL_BYTES, config.size().recentBytes()), config.onFatal());
+        format = new AgreedFormat(config.folder(), network);
+        tail = new Tail(log, format, Math.max(LEAST_TAIL_BYTES, config.size().recentBytes()), config.onFatal());
         place = new Place(config.id(), tail);
         dispute = new Dispute(network, place, incidents, remedy);
         bootIndex = log.lastIndex();
@@ -130,6 +134,7 @@ public final class ReadReplica implements Consensus {
         if (place.disputedIndex() != Place.UNDISPUTED)
             return "a voter to say whether this node's log is the cluster's, since another node's differs.";
         if (!(place.parent() instanceof Member parent)) {
+            if (network.whyTooOld() instanceof String tooOld) return "a newer release. " + tooOld;
             return "a member to follow (%s). Check --replica-of and --cluster, and that the voters are running."
                     .formatted(parts.search.lastSetback());
         }
@@ -145,12 +150,17 @@ public final class ReadReplica implements Consensus {
 
     @Override
     public List<String> mendFiles() {
-        return file.mend();
+        return Stream.concat(file.mend().stream(), format.mend().stream()).toList();
     }
 
     @Override
     public void propose(long term, byte[] batch, Runnable onDropped) {
         throw new IllegalStateException("a read replica never leads");
+    }
+
+    @Override
+    public int writableFormat() {
+        return format.current();
     }
 
     @Override

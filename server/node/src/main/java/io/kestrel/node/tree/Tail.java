@@ -1,5 +1,9 @@
 package io.kestrel.node.tree;
 
+import java.util.Objects;
+import java.io.UncheckedIOException;
+import io.kestrel.log.Disk;
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.log.Fingerprint;
 import io.kestrel.log.LogEntry;
 import io.kestrel.log.SegmentLog;
@@ -20,14 +24,16 @@ final class Tail implements AutoCloseable {
     record Received(LogEntry entry, Fingerprint fingerprint) {}
 
     private final SegmentLog log;
+    private final AgreedFormat format;
     private final long mostBytes;
     private final Loop writer;
     private final List<Received> unwritten = new ArrayList<>();
     private volatile long unwrittenBytes;
     private volatile Fingerprint tip;
 
-    Tail(SegmentLog log, long mostBytes, Consumer<Throwable> onFatal) {
+    Tail(SegmentLog log, AgreedFormat format, long mostBytes, Consumer<Throwable> onFatal) {
         this.log = log;
+        this.format = format;
         this.mostBytes = mostBytes;
         this.tip = log.fingerprintAt(log.lastIndex());
         this.writer = new Loop("replica-writer", this::write, onFatal);
@@ -46,6 +52,7 @@ final class Tail implements AutoCloseable {
     }
 
     void add(List<Received> entries) {
+        for (Received received : entries) format.raiseTo(AgreedFormat.of(received.entry));
         synchronized (this) {
             unwritten.addAll(entries);
             unwrittenBytes += bytesOf(entries);
@@ -78,11 +85,21 @@ final class Tail implements AutoCloseable {
         }
         if (entries.isEmpty()) return Loop.UNTIL_SIGNALLED;
         log.append(entries.stream().map(Received::entry).toList());
+        saveFormat();
         synchronized (this) {
             unwritten.subList(0, entries.size()).clear();
             unwrittenBytes -= bytesOf(entries);
         }
         return isHalfFull() ? Loop.AGAIN : WRITE_EVERY_NANOS;
+    }
+
+    private void saveFormat() {
+        try {
+            format.save();
+        } catch (UncheckedIOException e) {
+            // The next write tries again.
+            if (!Disk.isFull(Objects.requireNonNull(e.getCause()))) throw e;
+        }
     }
 
     private boolean isHalfFull() {

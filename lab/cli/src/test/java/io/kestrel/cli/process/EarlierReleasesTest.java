@@ -1,0 +1,106 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.ExitCode;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.cluster.ClusterOptions;
+import io.kestrel.lab.cluster.LocalCluster;
+import io.kestrel.log.EntryFormat;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Query;
+import io.kestrel.model.StoredEvent;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Files that an earlier build really wrote. They are never made again: every build must open these very bytes. Three
+ * voters sold seats 1 to 240 under the keys order-1 to order-240, and were killed. The backup was taken after seat 200.
+ */
+class EarlierReleasesTest extends RealProcessTest {
+    private static final String CLUSTER = "local-30dc2615";
+
+    @Test
+    void itsDataFoldersOpenAndMoveToTheNewestFormat() throws IOException {
+        Path folder = unpack();
+        ClusterOptions options = ClusterOptions.in(folder).light();
+        LocalCluster.prepare(options).save();
+        Path file = folder.resolve("cluster.json");
+        Files.writeString(file, Files.readString(file).replaceAll("local-[0-9a-f]{8}", CLUSTER));
+
+        start(options);
+
+        assertHoldsSales(240);
+        cluster.nodes()
+                .forEach(node -> node.await(
+                        "at the newest format",
+                        status -> status.details().get("entryFormat") instanceof Number format
+                                && format.intValue() == EntryFormat.NEWEST));
+        assertThat(kestrel("verify").succeeded().out()).isNotEmpty();
+    }
+
+    @Test
+    void itsBackupRestores() throws IOException {
+        Path restored = dir.resolve("restored");
+        String backup = unpack().resolve("backup").toString();
+        CommandRun.of("restore", backup, "--dir", restored.toString(), "--nodes", "1", "--base-port", "0")
+                .succeeded();
+
+        start(ClusterOptions.in(restored).light());
+
+        assertHoldsSales(200);
+    }
+
+    @Test
+    void aBackupFromALaterReleaseIsNotCalledDamaged() throws IOException, NoSuchAlgorithmException {
+        Path backup = unpack().resolve("backup");
+        Path batches = backup.resolve("00000000000000000001.batches");
+        ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(batches));
+        // The first batch's length, its hash, and then its format.
+        file.putInt(4 + 16, EntryFormat.NEWEST + 1);
+        MessageDigest sha = MessageDigest.getInstance("SHA-256");
+        sha.update(file.slice(4 + 16, file.getInt(0) - 16));
+        Files.write(batches, file.put(4, sha.digest(), 0, 16).array());
+        Path target = dir.resolve("target");
+
+        CommandRun run = CommandRun.of("restore", backup.toString(), "--data", target.toString());
+
+        assertThat(run.endedWith(ExitCode.FAILED).err()).contains("too old").doesNotContain("damaged");
+        assertThat(target).doesNotExist();
+    }
+
+    private void assertHoldsSales(int count) {
+        List<StoredEvent> log = logOfEveryNode();
+        assertThat(log).hasSize(count);
+        assertThat(log.getLast().event().tags()).contains("seat:" + count);
+        KestrelClient client = client();
+        assertThat(client.count(Query.tagged("show:1"))).isEqualTo(count / 4);
+        assertThat(client.append(sale("17", "ada"))).isInstanceOf(AppendResult.Conflict.class);
+        Append again = Append.of(log.get(16).event()).withKey("order-17");
+        assertThat(committed(client.append(again)).first().value()).isEqualTo(17);
+        assertThat(committed(client.append(sale("new", "ada"))).first().value()).isEqualTo(count + 1);
+    }
+
+    private Path unpack() throws IOException {
+        Path folder = dir.resolve("earlier");
+        try (var zip = new ZipInputStream(
+                Objects.requireNonNull(getClass().getResourceAsStream("/earlier-releases/4f49d9d.zip")))) {
+            for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+                Path file = folder.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(zip, file);
+            }
+        }
+        return folder;
+    }
+}

@@ -1,0 +1,59 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.peer.Versions;
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.raft.Raft;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves the cluster to a newer entry format, once every voter has said that it can read it. */
+final class FormatUpgrade {
+    private static final Logger LOG = LoggerFactory.getLogger(FormatUpgrade.class);
+
+    private final Context context;
+    private final AtomicBoolean proposing = new AtomicBoolean();
+
+    FormatUpgrade(Context context) {
+        this.context = context;
+    }
+
+    /** For the leader. It does not block. */
+    void tick(Raft raft, long term) {
+        int current = context.format().current();
+        if (current == context.network().versions().newestFormat() || !raft.hasStarted(term)) return;
+        int readable = raft.recentVoters().all().stream()
+                .mapToInt(voter -> versionsOf(voter) instanceof Versions known ? known.newestFormat() : current)
+                .reduce(context.network().versions().newestFormat(), Math::min);
+        if (readable <= current || !proposing.compareAndSet(false, true)) return;
+        raft.propose(term, Barrier.PLAIN.withFormat(readable)).whenComplete((_, failure) -> {
+            if (failure == null) LOG.info("Every voter reads entry format {}, so the cluster now writes it.", readable);
+            proposing.set(false);
+        });
+    }
+
+    /** Each voter's versions, for an operator who wonders which of them holds an upgrade back. */
+    Map<String, Object> details(List<String> voters) {
+        Map<String, Object> details = new LinkedHashMap<>();
+        for (String voter : voters) {
+            if (!(versionsOf(voter) instanceof Versions theirs)) continue;
+            Map<String, Object> one = new LinkedHashMap<>();
+            one.put("release", theirs.release());
+            context.network().versions().protocolWith(theirs).ifPresent(protocol -> one.put("protocol", protocol));
+            one.put("newestEntryFormat", theirs.newestFormat());
+            details.put(voter, one);
+        }
+        return details;
+    }
+
+    private @Nullable Versions versionsOf(String voter) {
+        if (voter.equals(context.id())) return context.network().versions();
+        return context.addresses().of(voter) instanceof String address
+                ? context.network().versionsAt(address)
+                : null;
+    }
+}

@@ -1,0 +1,117 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.peer.Versions;
+import io.kestrel.log.EntryFormat;
+import io.kestrel.log.NewerFormatException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** This release beside an imagined next one. */
+class VersionsTest {
+    private static final int OLD = EntryFormat.NEWEST;
+    private static final int NEW = OLD + 1;
+    private static final int PROTOCOL = Versions.CURRENT.newestProtocol();
+    private static final Versions NEXT = new Versions("next", PROTOCOL, PROTOCOL + 1, NEW);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void theFormatRisesOnlyWhenEveryVoterReadsIt() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode last = cluster.nodes.getLast();
+            cluster.others(last).forEach(node -> upgrade(cluster, node));
+            cluster.commit("mixed");
+            last.kill();
+            cluster.commit("one is away");
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(formats(cluster.running())).containsOnly(OLD));
+
+            upgrade(cluster, last);
+
+            cluster.await("the new format", () -> formats(cluster.nodes).equals(List.of(NEW, NEW, NEW)));
+            cluster.assertAllHold("mixed", "one is away");
+        }
+    }
+
+    @Test
+    void aNewClusterHasTheNewestFormatAtOnceAndADeadVoterDoesNotTakeItBack() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.nodes.forEach(node -> node.versions = NEXT);
+            cluster.startAndFound();
+            assertThat(formats(cluster.nodes)).containsOnly(NEW);
+
+            TestNode dead = cluster.leader();
+            TestNode wiped = cluster.others(dead).getFirst();
+            wiped.wipe();
+            wiped.start();
+            cluster.awaitAllConfirmed();
+            dead.kill();
+            cluster.commit("after");
+
+            assertThat(formats(cluster.running())).containsOnly(NEW);
+        }
+    }
+
+    @Test
+    void aNodeTooOldForItsDiskOrItsClusterSaysSoAndChangesNothing() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.nodes.forEach(node -> node.versions = NEXT);
+            cluster.startAndFound().commit("one");
+            TestNode old = cluster.others(cluster.leader()).getFirst();
+            old.stop();
+            old.versions = Versions.CURRENT;
+
+            assertThatThrownBy(old::start).isInstanceOf(NewerFormatException.class);
+
+            old.wipe();
+            old.start();
+            cluster.await("its complaint", () -> old.waitingFor().contains("too old"));
+            cluster.commit("two");
+            assertThat(old.waitingFor()).contains("entry format " + OLD, "release next");
+            assertThat(old.consensus().history()).isNull();
+            assertThat(old.log().lastIndex()).isZero();
+        }
+    }
+
+    @Test
+    void releasesWithNoProtocolInCommonDoNotTalk() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode old = cluster.nodes.getLast();
+            cluster.others(old).forEach(node -> upgrade(cluster, node));
+            old.kill();
+            old.versions = new Versions("ancient", PROTOCOL - 1, PROTOCOL - 1, OLD);
+            old.start();
+
+            cluster.await("its complaint", () -> old.waitingFor().contains("too old"));
+            cluster.commit("one");
+            assertThat(old.consensus().confirmed()).isFalse();
+        }
+    }
+
+    @Test
+    void aClusterIsFoundedWithOneRelease() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.nodes.getLast().versions = NEXT;
+
+            assertThatThrownBy(cluster::startAndFound).hasMessageContaining("one release on every voter");
+        }
+    }
+
+    private static void upgrade(TestCluster cluster, TestNode node) {
+        node.stop();
+        node.versions = NEXT;
+        node.start();
+        cluster.awaitAllConfirmed();
+    }
+
+    private static List<Integer> formats(List<TestNode> nodes) {
+        return nodes.stream().map(node -> node.consensus().writableFormat()).toList();
+    }
+}
