@@ -1,8 +1,8 @@
 package io.kestrel.consensus;
 
-import io.kestrel.log.EntryFormat;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.EntryFormat;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;

@@ -1,8 +1,8 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.rejoin.Quorum;
 import java.time.Duration;
 import java.util.concurrent.Executor;

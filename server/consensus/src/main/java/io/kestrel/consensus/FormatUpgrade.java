@@ -1,8 +1,8 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.peer.Versions;
-import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Barrier;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.Services;
 import io.kestrel.consensus.raft.Surroundings;

@@ -1,11 +1,11 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.Membership.Change;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Credentials;
@@ -293,7 +293,8 @@ final class Voter implements Consensus {
 
     @Override
     public List<String> mendFiles() {
-        return Stream.concat(folder.mend().stream(), context.format().mend().stream()).toList();
+        return Stream.concat(folder.mend().stream(), context.format().mend().stream())
+                .toList();
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.peer.Versions;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
@@ -83,8 +83,9 @@ final class TestNode {
         Member self = new Member(id, address, id + ":grpc", id + ":http", true);
         Path folder = disk.apply(directory);
         Consensus.checkFolder(folder, clusterName, id);
-        PeerNetwork network = PeerNetwork.open(
-                PeerOptions.of(clusterName, self, address).withSockets(cluster.wires.socketsOf(address)).withVersions(versions));
+        PeerNetwork network = PeerNetwork.open(PeerOptions.of(clusterName, self, address)
+                .withSockets(cluster.wires.socketsOf(address))
+                .withVersions(versions));
         SegmentLog log = null;
         try {
             log = SegmentLog.open(folder.resolve("log"), logOptions);

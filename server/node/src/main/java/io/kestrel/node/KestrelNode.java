@@ -1,8 +1,8 @@
 package io.kestrel.node;
 
-import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.node.heal.Incidents;

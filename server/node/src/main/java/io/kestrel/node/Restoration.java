@@ -1,10 +1,10 @@
 package io.kestrel.node;
 
-import io.kestrel.log.EntryFormat;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
+import io.kestrel.log.EntryFormat;
 import io.kestrel.log.LogEntry;
 import io.kestrel.log.LogOptions;
 import io.kestrel.log.SegmentLog;
@@ -48,7 +48,10 @@ public final class Restoration implements AutoCloseable {
             var mark = new RestoreMark(folder);
             mark.begin();
             return new Restoration(
-                    lock, mark, FormatFile.inspect(folder, EntryFormat.NEWEST), SegmentLog.open(folder.toAbsolutePath().resolve("log"), LogOptions.defaults()));
+                    lock,
+                    mark,
+                    FormatFile.inspect(folder, EntryFormat.NEWEST),
+                    SegmentLog.open(folder.toAbsolutePath().resolve("log"), LogOptions.defaults()));
         } catch (RuntimeException e) {
             lock.close();
             throw e;

@@ -1,7 +1,7 @@
 package io.kestrel.node;
 
-import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;

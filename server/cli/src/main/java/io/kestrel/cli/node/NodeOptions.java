@@ -1,10 +1,10 @@
 package io.kestrel.cli.node;
 
-import io.kestrel.consensus.peer.Versions;
 import io.kestrel.cli.Address;
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.model.Member;
 import io.kestrel.node.NodeConfig;
@@ -167,7 +167,10 @@ final class NodeOptions {
                 reachable(advertisedHttp, http, self),
                 replicaOf == null);
         return NodeConfig.of(
-                        PeerOptions.of(cluster, member, peer.toString()).withSockets(security.peerSockets(cluster)).withVersions(Versions.CURRENT.readingUpTo(atLeast(1, "--max-entry-format", maxEntryFormat))),
+                        PeerOptions.of(cluster, member, peer.toString())
+                                .withSockets(security.peerSockets(cluster))
+                                .withVersions(
+                                        Versions.CURRENT.readingUpTo(atLeast(1, "--max-entry-format", maxEntryFormat))),
                         consensus(self))
                 .withTree(tree())
                 .withSize(sizes.size());

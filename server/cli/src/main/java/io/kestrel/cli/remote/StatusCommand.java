@@ -53,7 +53,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 status.ready() ? "yes" : "no",
                                 status.term(),
                                 status.head(),
- status.details().getOrDefault("release", "?")),
+                                status.details().getOrDefault("release", "?")),
                         () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-", "-")));
         for (Member member : survey.voters()) {
             if (member.grpcAddress().isEmpty() && survey.statusOf(member.id()).isEmpty())

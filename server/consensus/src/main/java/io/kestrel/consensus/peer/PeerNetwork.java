@@ -1,9 +1,8 @@
 package io.kestrel.consensus.peer;
 
-import java.util.Objects;
-import io.kestrel.log.EntryFormat;
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.log.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -11,9 +11,16 @@ import java.time.Duration;
  *     sends its pings four times as often.
  */
 public record PeerOptions(
-        String cluster, Member self, String listenAddress, int maxQueuedBytes, Duration silenceLimit, Sockets sockets, Versions versions) {
+        String cluster,
+        Member self,
+        String listenAddress,
+        int maxQueuedBytes,
+        Duration silenceLimit,
+        Sockets sockets,
+        Versions versions) {
     public static PeerOptions of(String cluster, Member self, String listenAddress) {
-        return new PeerOptions(cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN, Versions.CURRENT);
+        return new PeerOptions(
+                cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN, Versions.CURRENT);
     }
 
     public PeerOptions withMaxQueuedBytes(int bytes) {

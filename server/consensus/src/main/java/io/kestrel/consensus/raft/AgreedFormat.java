@@ -1,8 +1,8 @@
 package io.kestrel.consensus.raft;
 
-import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.log.EntryFormat;
 import io.kestrel.log.LogEntry;
 import io.kestrel.log.NewerFormatException;

@@ -1,6 +1,5 @@
 package io.kestrel.consensus.raft;
 
-import io.kestrel.log.EntryFormat;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -11,6 +10,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.kestrel.consensus.Listener;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.log.EntryFormat;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;

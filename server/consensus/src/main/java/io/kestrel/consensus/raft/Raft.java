@@ -93,7 +93,8 @@ public final class Raft {
         knownVoters = new KnownVoters(firstConfiguration, firstVoters);
         durability = new Durability(log, new LogPoint(checkpoint.index(), checkpoint.term()));
         damage = new DamagePolicy(this::isApplying, () -> stopping);
-        LogAdapter storage = new LogAdapter(log, addresses, surroundings.format(), durability, damage, this::onFlushed, this::onFatal);
+        LogAdapter storage = new LogAdapter(
+                log, addresses, surroundings.format(), durability, damage, this::onFlushed, this::onFatal);
         storage.readAfter(checkpoint);
         votes = new VoteAdapter(
                 folder, log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);

@@ -13,8 +13,13 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class FrameFuzzTest {
-    private static final Hello HELLO =
-            new Hello("test", new UUID(1, 2), new Member("n1", "a:1", "b:2", "c:3", true), PeerNetwork.Lane.BULK, Versions.CURRENT, 1);
+    private static final Hello HELLO = new Hello(
+            "test",
+            new UUID(1, 2),
+            new Member("n1", "a:1", "b:2", "c:3", true),
+            PeerNetwork.Lane.BULK,
+            Versions.CURRENT,
+            1);
 
     private static byte[] bytesOf(Frame frame) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -67,7 +72,8 @@ class FrameFuzzTest {
 
     @Test
     void aBuildFromBeforeTheRangesIsTooOld() throws IOException {
-        byte[] earlier = bytesOf(new Frame(Frame.Type.HELLO, 1, 0, HELLO.toFrame().payload()));
+        byte[] earlier =
+                bytesOf(new Frame(Frame.Type.HELLO, 1, 0, HELLO.toFrame().payload()));
 
         assertThat(Hello.readFrom(new ByteArrayInputStream(earlier)).tooOldFor(HELLO))
                 .contains("speaks protocol 1 at most");

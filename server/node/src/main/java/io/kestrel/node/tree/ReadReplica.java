@@ -1,10 +1,9 @@
 package io.kestrel.node.tree;
 
-import java.util.stream.Stream;
-import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.Listener;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for consensus on a node that does not vote. What it applies, and all that it knows, comes from its parent. */

@@ -1,15 +1,15 @@
 package io.kestrel.node.tree;
 
-import java.util.Objects;
-import java.io.UncheckedIOException;
-import io.kestrel.log.Disk;
 import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.log.Disk;
 import io.kestrel.log.Fingerprint;
 import io.kestrel.log.LogEntry;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.node.work.Loop;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
