@@ -9,4 +9,4 @@ scrape_configs:
     # For nodes with TLS and tokens:
     # scheme: https
     # tls_config: {ca_file: /etc/prometheus/kestrel-ca.pem}
-    # authorization: {credentials_file: /etc/prometheus/kestrel-read-token}
+    # authorization: {credentials_file: /etc/prometheus/kestrel-metrics-token}

@@ -57,3 +57,11 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A request larger than a small node's whole budget was let through alone, but counted in full, so every other connection was Refused until it had arrived. It is an overdraft now, outside what the others share. An append over the limits was also Refused there, not Invalid. `OversizedAppendTest`, `BudgetTest`
 - Six connections with an append of 8 MB each filled the leader's room for waiting appends, and others' small ones were Refused. Found by measuring bystanders. `LargeAppendsTest`
 - A scan said nothing while it searched, so after 3 s the client took its node for dead and began again elsewhere. `GrpcCallsTest.aScanThatSearchesForLongSendsEmptyPages`
+- Axon's tracking tokens held only a position, so after a restore a processor skipped the new events at old positions. `EngineTest.aStoredTokenResumesInItsOwnHistoryAndInNoOther`
+- One event from another client with a bad `axon:time` made every Axon read of it throw. `EngineTest.whatAnotherClientPutsUnderAxonsNamesStopsNoReader`
+- An `Idempotency-Key` header was ignored, so a resend was applied twice. `HttpAppendTest.theIdempotencyKeyHeaderIsTheKey`
+- A body sent with a GET was ignored, so a subscription with its query there got every event. `DiscoveryTest.noRouteIgnoresAFieldThatItDoesNotKnow`
+- `kestrel backup s3://bucket/x` succeeded, into a local folder named `s3:`. No path option takes a URL now. `BackupTest.aUrlIsNotTakenForALocalFolder`
+- With `--tokens` and no `--tls`, anyone could join as a read replica, read the log and append. Such a node no longer starts. `TlsTest.aNodeDoesNotStartWithAnOpenDoorOrUnusableSecrets`
+- A node on loopback took any `Host` and `Origin`, so a web page could read and append through its reader's browser. `WebPageTest`
+- Every user of the machine could read data folders and backups, and no log line said who had used admin rights or been denied. `TokensTest.probesNeedNoTokenMetricsNeedNoReaderAndTheLogNamesWhoDidWhat`

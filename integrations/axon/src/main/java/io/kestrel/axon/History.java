@@ -25,10 +25,12 @@ final class History implements Pages {
     static final int PAGE_EVENTS = 512;
 
     private final AsyncClient client;
+    private final Translation translation;
     private Selection rest;
     private @Nullable Position head;
 
-    History(AsyncClient client, Query query, Position after) {
+    History(AsyncClient client, Translation translation, Query query, Position after) {
+        this.translation = translation;
         this.client = client;
         this.rest = Selection.events(query).after(after).limit(PAGE_EVENTS);
     }
@@ -43,7 +45,7 @@ final class History implements Pages {
         if (head == null) head = result.head();
         List<StoredEvent> events = result.first().events();
         List<MessageStream.Entry<EventMessage>> entries = new ArrayList<>();
-        for (StoredEvent event : events) entries.add(Translation.toAxon(event));
+        for (StoredEvent event : events) entries.add(translation.toAxon(event));
 
         if (result.first().truncated()) {
             rest = rest.after(events.getLast().position()).before(Position.of(head.value() + 1));

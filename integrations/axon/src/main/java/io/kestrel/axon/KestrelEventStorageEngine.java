@@ -26,6 +26,7 @@ import org.axonframework.messaging.core.unitofwork.ProcessingContext;
 import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.conversion.EventConverter;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.WrappedToken;
 import org.axonframework.messaging.eventstreaming.StreamingCondition;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     /** @param converter turns payloads into bytes. They come back as bytes, for Axon to convert as handlers need. */
     public KestrelEventStorageEngine(KestrelClient client, EventConverter converter) {
         this.client = client.async();
-        this.translation = new Translation(converter);
+        this.translation = new Translation(converter, client);
     }
 
     /** Nothing is sent until the transaction commits, which is when the condition is checked. */
@@ -63,24 +64,24 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     public MessageStream<EventMessage> source(SourcingCondition condition, @Nullable ProcessingContext context) {
         // Axon counts from 0, so the first index that it wants is the last position that it does not.
         Position after = Position.of(Math.max(0, GlobalIndexPosition.toIndex(condition.start())));
-        return PagedStream.of(new History(client, Translation.query(condition.criteria()), after));
+        return PagedStream.of(new History(client, translation, Translation.query(condition.criteria()), after));
     }
 
     @Override
     public MessageStream<EventMessage> stream(StreamingCondition condition, @Nullable ProcessingContext context) {
         Query query = Translation.query(condition.criteria());
-        return PagedStream.of(
-                new LiveEvents(positionOf(condition.position()).thenApply(after -> client.subscribe(query, after))));
+        return PagedStream.of(new LiveEvents(
+                positionOf(condition.position()).thenApply(after -> client.subscribe(query, after)), translation));
     }
 
     @Override
     public CompletableFuture<TrackingToken> firstToken(@Nullable ProcessingContext context) {
-        return CompletableFuture.completedFuture(Translation.token(Position.START));
+        return head().thenApplyAsync(head -> translation.token(Position.START), HANDLERS);
     }
 
     @Override
     public CompletableFuture<TrackingToken> latestToken(@Nullable ProcessingContext context) {
-        return head().thenApplyAsync(Translation::token, HANDLERS);
+        return head().thenApplyAsync(translation::token, HANDLERS);
     }
 
     /** Goes by the time of commit, which never decreases along the log as the times in Axon's messages may. */
@@ -88,7 +89,7 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     public CompletableFuture<TrackingToken> tokenAt(Instant at, @Nullable ProcessingContext context) {
         Instant moment = at.truncatedTo(ChronoUnit.MILLIS);
         return head().thenCompose(head -> lastBefore(moment, 0, head.value()))
-                .thenApplyAsync(Translation::token, HANDLERS);
+                .thenApplyAsync(translation::token, HANDLERS);
     }
 
     @Override
@@ -103,7 +104,13 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     private CompletableFuture<Position> positionOf(@Nullable TrackingToken token) {
         if (TrackingToken.LATEST.equals(token)) return head();
         long position = token == null ? 0 : token.position().orElse(0);
-        return CompletableFuture.completedFuture(Position.of(Math.max(0, position)));
+        Position after = Position.of(Math.max(0, position));
+        if (token == null || !(WrappedToken.unwrapLowerBound(token) instanceof KestrelTrackingToken own))
+            return CompletableFuture.completedFuture(after);
+        return client.read(Read.of().with(Consistency.ANY)).thenApply(answered -> {
+            translation.requireOwn(own);
+            return after;
+        });
     }
 
     /** A binary search. Every event through {@code low} is earlier than the moment, and none after {@code high} is. */

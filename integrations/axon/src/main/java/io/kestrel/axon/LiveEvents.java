@@ -4,7 +4,7 @@ import io.kestrel.client.Subscription;
 import java.util.concurrent.CompletableFuture;
 
 /** A subscription, which moves to another node by itself when its own fails. */
-record LiveEvents(CompletableFuture<Subscription> subscription) implements Pages {
+record LiveEvents(CompletableFuture<Subscription> subscription, Translation translation) implements Pages {
     @Override
     public CompletableFuture<Page> next() {
         return subscription
@@ -12,7 +12,7 @@ record LiveEvents(CompletableFuture<Subscription> subscription) implements Pages
                 .thenApplyAsync(
                         delivery -> new Page(
                                 delivery.events().stream()
-                                        .map(Translation::toAxon)
+                                        .map(translation::toAxon)
                                         .toList(),
                                 false),
                         KestrelEventStorageEngine.HANDLERS);

@@ -1,16 +1,19 @@
 package io.kestrel.axon;
 
+import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import org.axonframework.eventsourcing.eventstore.EventStoreException;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
 import org.axonframework.messaging.core.Context;
@@ -21,10 +24,10 @@ import org.axonframework.messaging.core.SimpleEntry;
 import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.GenericEventMessage;
 import org.axonframework.messaging.eventhandling.conversion.EventConverter;
-import org.axonframework.messaging.eventhandling.processing.streaming.token.GlobalSequenceTrackingToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
 import org.axonframework.messaging.eventstreaming.EventCriteria;
 import org.axonframework.messaging.eventstreaming.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** Axon's events and criteria in Kestrel's terms, and back. */
 final class Translation {
@@ -34,8 +37,10 @@ final class Translation {
     private static final String TIME = RESERVED + "time";
 
     private final EventConverter converter;
+    private final KestrelClient client;
 
-    Translation(EventConverter converter) {
+    Translation(EventConverter converter, KestrelClient client) {
+        this.client = client;
         this.converter = converter;
     }
 
@@ -56,26 +61,48 @@ final class Translation {
         return Event.of(message.type().name(), tags(tagged.tags()), data).withMetadata(metadata);
     }
 
-    /** Also takes events that other clients wrote. */
-    static MessageStream.Entry<EventMessage> toAxon(StoredEvent stored) {
+    /** Also takes events that other clients wrote, whatever they put under the reserved names. */
+    MessageStream.Entry<EventMessage> toAxon(StoredEvent stored) {
         Event event = stored.event();
         Map<String, String> metadata = new HashMap<>(event.metadata());
-        String id = Objects.requireNonNullElse(
+        String id = orElse(
                 metadata.remove(ID),
                 Objects.toString(event.id(), "kestrel-" + stored.position().value()));
-        String version = Objects.requireNonNullElse(metadata.remove(VERSION), MessageType.DEFAULT_VERSION);
+        String version = orElse(metadata.remove(VERSION), MessageType.DEFAULT_VERSION);
         String time = metadata.remove(TIME);
         EventMessage message = new GenericEventMessage(
                 id,
                 new MessageType(event.type(), version),
                 event.data().toByteArray(),
                 metadata,
-                time == null ? stored.timestamp() : Instant.parse(time));
+                timeOr(time, stored.timestamp()));
         return new SimpleEntry<>(message, Context.with(TrackingToken.RESOURCE_KEY, token(stored.position())));
     }
 
-    static TrackingToken token(Position lastSeen) {
-        return new GlobalSequenceTrackingToken(lastSeen.value());
+    /** For a position that a node has answered with, by when the client knows the history. */
+    TrackingToken token(Position lastSeen) {
+        return new KestrelTrackingToken(client.history().orElseThrow(), lastSeen.value());
+    }
+
+    /** Throws unless the token belongs to the history that a node has answered from. The start is the same in all. */
+    void requireOwn(KestrelTrackingToken token) {
+        UUID history = client.history().orElseThrow();
+        if (token.getHistory().equals(history) || token.getGlobalIndex() <= 0) return;
+        throw new EventStoreException(
+                "This token is at %s, but the cluster's history is %s. Check the address. After a restore, reset the processor and rebuild what it feeds."
+                        .formatted(token, history));
+    }
+
+    private static String orElse(@Nullable String given, String otherwise) {
+        return given == null || given.isBlank() ? otherwise : given;
+    }
+
+    private static Instant timeOr(@Nullable String given, Instant otherwise) {
+        try {
+            return given == null ? otherwise : Instant.parse(given);
+        } catch (DateTimeException e) {
+            return otherwise;
+        }
     }
 
     /** No criteria, like no items, match everything. */

@@ -14,12 +14,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
+import org.axonframework.conversion.json.JacksonConverter;
 import org.axonframework.eventsourcing.configuration.EventSourcingConfigurer;
 import org.axonframework.eventsourcing.eventstore.AppendCondition;
 import org.axonframework.eventsourcing.eventstore.AppendEventsTransactionRejectedException;
@@ -34,6 +37,7 @@ import org.axonframework.messaging.core.MessageType;
 import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.GenericEventMessage;
 import org.axonframework.messaging.eventhandling.conversion.EventConverter;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
 import org.axonframework.messaging.eventstreaming.EventCriteria;
 import org.axonframework.messaging.eventstreaming.StreamingCondition;
 import org.axonframework.messaging.eventstreaming.Tag;
@@ -140,6 +144,39 @@ class EngineTest {
         nodes.client().append(Append.of(Event.of("Foreign", "seat:" + seat.value())));
 
         assertThat(typesOf(ofSeat)).containsExactly("Foreign");
+    }
+
+    @Test
+    void whatAnotherClientPutsUnderAxonsNamesStopsNoReader() {
+        Map<String, String> nonsense = Map.of("axon:time", "teatime", "axon:version", "", "axon:id", "");
+        nodes.client()
+                .append(Append.of(Event.of("Foreign", "seat:" + seat.value()).withMetadata(nonsense)));
+
+        assertThat(typesOf(ofSeat)).containsExactly("Foreign");
+    }
+
+    @Test
+    void aStoredTokenResumesInItsOwnHistoryAndInNoOther() throws IOException {
+        append(AppendCondition.none(), List.of(event("Held", seat)));
+        var converter = new JacksonConverter();
+        TrackingToken latest = engine.latestToken(null).join();
+        TrackingToken stored = converter.convert(converter.convert(latest, byte[].class), latest.getClass());
+        assertThat(stored).isEqualTo(latest);
+        append(AppendCondition.none(), List.of(event("Sold", seat)));
+        StreamingCondition resumed = StreamingCondition.conditionFor(Objects.requireNonNull(stored), ofSeat);
+
+        MessageStream.Entry<EventMessage> next =
+                all(FluxUtils.of(engine.stream(resumed, null)).take(1)).getFirst();
+        assertThat(next.message().type().name()).isEqualTo("Sold");
+        assertThat(next.getResource(TrackingToken.RESOURCE_KEY)).isInstanceOf(KestrelTrackingToken.class);
+
+        try (ThreeNodes others = ThreeNodes.start()) {
+            int longer = (int) latest.position().orElseThrow() + 1;
+            others.client().append(Append.of(Collections.nCopies(longer, Event.of("Other", "seat:" + seat.value()))));
+            assertThatThrownBy(() -> all(
+                            FluxUtils.of(others.engine().stream(resumed, null)).take(1)))
+                    .hasMessageContaining("After a restore");
+        }
     }
 
     @Test

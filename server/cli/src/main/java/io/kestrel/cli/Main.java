@@ -21,6 +21,7 @@ import io.kestrel.node.NodeConfig;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -105,12 +106,23 @@ public final class Main {
     private static int execute(CommandLine kestrel, String[] arguments) {
         var errors = new ErrorReporter();
         return kestrel.registerConverter(Address.class, Address::parse)
+                .registerConverter(Path.class, Main::localPath)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 // An event's data may well begin with an @.
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(errors)
                 .setExecutionExceptionHandler(errors)
                 .execute(arguments);
+    }
+
+    /** Otherwise s3://bucket/x would quietly become a local folder named "s3:". */
+    private static Path localPath(String text) {
+        if (text.matches("(?s)[A-Za-z][A-Za-z0-9+.-]+:/.*")) {
+            throw new CommandLine.TypeConversionException(
+                    "'" + text
+                            + "' is a URL, and only paths on this machine are supported. Use a local folder, and copy it with that store's own tool");
+        }
+        return Path.of(text);
     }
 
     /** Describing a command to picocli takes reflection, so only the one that was named pays for it. */

@@ -1,7 +1,9 @@
 package io.kestrel.gateway;
 
+import io.kestrel.gateway.access.AuditLog;
 import io.kestrel.gateway.access.Entrance;
 import io.kestrel.gateway.access.Lobby;
+import io.kestrel.gateway.access.SiteCheck;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Transport;
 import io.kestrel.gateway.grpc.GrpcServer;
@@ -39,7 +41,11 @@ public final class Gateway implements AutoCloseable {
         var transports = List.of(grpcLoops, httpLoops);
         var admission = new AdmissionControl(store, options.bytesInFlight());
         var entrance = new Entrance(
-                new Lobby(Transport.mostConnections(), options.bytesInFlight()), options.tls(), options.tokens());
+                new Lobby(Transport.mostConnections(), options.bytesInFlight()),
+                options.tls(),
+                options.tokens(),
+                new SiteCheck(options.hostNames(), options.tokens()),
+                new AuditLog());
         GrpcServer grpc = null;
         try {
             grpc = GrpcServer.open(

@@ -3,6 +3,7 @@ package io.kestrel.gateway;
 import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.access.Tokens;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused.
  *     Requests that are still arriving may hold as much again, and so may the pages of long reads and subscriptions.
  * @param tls null to serve in the clear
+ * @param hostNames what an HTTP request with no token may call this node, besides localhost and IP addresses
  */
 public record GatewayOptions(
         InetSocketAddress grpc,
@@ -19,7 +21,8 @@ public record GatewayOptions(
         int eventLoops,
         long bytesInFlight,
         @Nullable ServerTls tls,
-        Tokens tokens) {
+        Tokens tokens,
+        List<String> hostNames) {
     public GatewayOptions {
         if (eventLoops < 1) throw new IllegalArgumentException("eventLoops must be 1 or more, but is " + eventLoops);
     }
@@ -29,7 +32,13 @@ public record GatewayOptions(
         Runtime runtime = Runtime.getRuntime();
         int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 6);
         return new GatewayOptions(
-                grpc, http, eventLoops, Math.min(runtime.maxMemory() / 8, 512L << 20), null, Tokens.notAskedFor());
+                grpc,
+                http,
+                eventLoops,
+                Math.min(runtime.maxMemory() / 8, 512L << 20),
+                null,
+                Tokens.notAskedFor(),
+                List.of());
     }
 
     /**
@@ -42,18 +51,22 @@ public record GatewayOptions(
     }
 
     public GatewayOptions withEventLoops(int count) {
-        return new GatewayOptions(grpc, http, count, bytesInFlight, tls, tokens);
+        return new GatewayOptions(grpc, http, count, bytesInFlight, tls, tokens, hostNames);
     }
 
     public GatewayOptions withBytesInFlight(long bytes) {
-        return new GatewayOptions(grpc, http, eventLoops, bytes, tls, tokens);
+        return new GatewayOptions(grpc, http, eventLoops, bytes, tls, tokens, hostNames);
     }
 
     public GatewayOptions withTls(ServerTls newTls) {
-        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, newTls, tokens);
+        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, newTls, tokens, hostNames);
     }
 
     public GatewayOptions withTokens(Tokens accepted) {
-        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, tls, accepted);
+        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, tls, accepted, hostNames);
+    }
+
+    public GatewayOptions withHostNames(List<String> names) {
+        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, tls, tokens, List.copyOf(names));
     }
 }

@@ -9,7 +9,9 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -30,6 +32,42 @@ class DiscoveryTest extends GatewayTest {
     }
 
     @Test
+    void theProbesSayNothingButTheirStatus() {
+        store.ready = false;
+        assertThat(get("/healthz").status()).isEqualTo(200);
+        assertThat(get("/readyz").status()).isEqualTo(503);
+        store.ready = true;
+        Answer ready = get("/readyz");
+        assertThat(ready.status()).isEqualTo(200);
+        assertThat(ready.response().body()).isEmpty();
+        assertThat(ready.response().headers().map()).containsOnlyKeys("content-length");
+    }
+
+    /** The routes come from the node's own description, so a new one is covered as soon as it exists. */
+    @Test
+    void noRouteIgnoresAFieldThatItDoesNotKnow() {
+        List<String> paths = new ArrayList<>(matches("(?m)^  (/v1/\\S+):$", description()));
+        paths.addAll(List.of("/dcb/read", "/dcb/append"));
+        for (String described : paths) {
+            String path = described.replace("{name}", "any");
+            HttpRequest.Builder ask = request(path).method("OPTIONS", HttpRequest.BodyPublishers.noBody());
+            for (String method : send(ask)
+                    .response()
+                    .headers()
+                    .firstValue("Allow")
+                    .orElseThrow()
+                    .split(", ", -1)) {
+                Answer inBody =
+                        send(request(path).method(method, HttpRequest.BodyPublishers.ofString("{\"surprise\":1}")));
+                assertThat(inBody.status()).as("%s %s", method, path).isEqualTo(400);
+                assertThat(inBody.json().get("field").asText()).isIn("surprise", "body");
+                Answer inUrl = send(request(path + "?surprise=1").method(method, HttpRequest.BodyPublishers.noBody()));
+                assertThat(inUrl.json().get("field").asText()).isEqualTo("surprise");
+            }
+        }
+    }
+
+    @Test
     void reflectionDescribesEveryService() throws Exception {
         var reflection = ServerReflectionGrpc.newBlockingV2Stub(connect()).serverReflectionInfo();
         reflection.write(
@@ -46,13 +84,16 @@ class DiscoveryTest extends GatewayTest {
 
     @Test
     void theOpenApiDescriptionHasExactlyTheRoutesThatAreServed() {
-        String description = http.sendAsync(request("/v1/openapi.yaml").build(), HttpResponse.BodyHandlers.ofString())
-                .join()
-                .body();
-        assertThat(matches("(?m)^  (/v1/\\S+):$", description))
+        assertThat(matches("(?m)^  (/v1/\\S+):$", description()))
                 .isNotEmpty()
                 .isEqualTo(matches(
                         "(/v1/[^,]+)", get("/nowhere").json().get("message").asText()));
+    }
+
+    private String description() {
+        return http.sendAsync(request("/v1/openapi.yaml").build(), HttpResponse.BodyHandlers.ofString())
+                .join()
+                .body();
     }
 
     private static List<String> matches(String pattern, String text) {

@@ -257,6 +257,33 @@ class HttpAppendTest extends GatewayTest {
     }
 
     @Test
+    void theIdempotencyKeyHeaderIsTheKey() {
+        String sale = "{'events':[{'type':'SeatSold'}]";
+        assertThat(postWithKey("/v1/append", sale + "}").json())
+                .isEqualTo(json("{'first':1,'last':1,'duplicate':false}"));
+        assertThat(postWithKey("/v1/append", sale + "}").json().get("duplicate").asBoolean())
+                .isTrue();
+        assertThat(postWithKey("/v1/append", sale + ",'key':'order-17'}")
+                        .json()
+                        .get("duplicate")
+                        .asBoolean())
+                .isTrue();
+        assertThat(postWithKey("/dcb/append", sale + "}").json().get("position").asInt())
+                .isOne();
+
+        assertThat(postWithKey("/v1/append", sale + ",'key':'other'}").status()).isEqualTo(400);
+        assertThat(postWithKey("/v1/group", "{'members':[" + sale + "}]}").status())
+                .isEqualTo(400);
+        assertThat(post("/v1/count", "{}").json().get("count").asInt()).isOne();
+    }
+
+    private Answer postWithKey(String path, String body) {
+        return send(request(path)
+                .header("Idempotency-Key", "order-17")
+                .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+    }
+
+    @Test
     void anOperatorReachesEveryStep() {
         assertThat(post("/v1/admin/init", "{}").json().get("history").asText()).isEqualTo(store.history.toString());
         post("/v1/admin/add-voter", "{'id':'n4','peer':'h:4'}");

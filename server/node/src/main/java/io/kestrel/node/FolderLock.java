@@ -1,6 +1,6 @@
 package io.kestrel.node;
 
-import io.kestrel.log.Disk;
+import io.kestrel.log.PrivateFolder;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +25,7 @@ final class FolderLock implements AutoCloseable {
 
     static FolderLock acquire(Path folder) {
         try {
-            Disk.createDirectory(folder);
+            PrivateFolder.prepare(folder, "lock");
             FileChannel file = FileChannel.open(
                     folder.resolve("lock"),
                     StandardOpenOption.CREATE,

@@ -27,6 +27,18 @@ import org.junit.jupiter.api.Test;
 
 class BackupTest extends SecureProcessTest {
     @Test
+    void aUrlIsNotTakenForALocalFolder() {
+        assertThat(CommandRun.of("backup", "s3://bucket/x")
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("is a URL");
+        assertThat(CommandRun.of("restore", "https://example.com/x", "--dir", dir.toString())
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("is a URL");
+    }
+
+    @Test
     void aBackupTakenUnderLoadFoundsANewClusterWithTheSameEvents() {
         start(3);
         KestrelClient oldClient = client();

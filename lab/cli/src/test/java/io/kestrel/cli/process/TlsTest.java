@@ -113,7 +113,9 @@ class TlsTest extends SecureProcessTest {
 
         assertThat(refusal(ExitCode.INVALID, "--grpc=0.0.0.0:1")).contains("--insecure");
         assertThat(refusal(ExitCode.INVALID, "--http=0.0.0.0:1", tls)).contains("--insecure");
-        assertThat(refusal(ExitCode.INVALID, "--peer=192.0.2.1:1", tokens)).contains("--insecure");
+        assertThat(refusal(ExitCode.INVALID, "--peer=192.0.2.1:1", tls)).contains("--insecure");
+        assertThat(refusal(ExitCode.INVALID, tokens)).contains("--tokens needs --tls");
+        assertThat(refusal(ExitCode.INVALID, tokens, "--insecure")).contains("--tokens needs --tls");
         assertThat(refusal(ExitCode.FAILED, "--tokens=" + dir.resolve("none"))).contains("Cannot read the tokens");
         assertThat(refusal(ExitCode.FAILED, "--tokens=" + made.secretFile(Grant.ADMIN)))
                 .contains("lines [1]")

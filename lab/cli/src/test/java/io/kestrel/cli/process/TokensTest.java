@@ -40,6 +40,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +107,7 @@ class TokensTest extends SecureProcessTest {
                 .matcher(description)
                 .results()
                 .filter(route -> !route.group(1).startsWith("/console/"))
+                .filter(route -> !List.of("/healthz", "/readyz").contains(route.group(1)))
                 .map(route -> route.group(2).toUpperCase(Locale.ROOT) + " " + route.group(1))
                 .collect(Collectors.toCollection(ArrayList::new));
         routes.addAll(List.of("GET /dcb/read", "POST /dcb/append"));
@@ -126,6 +128,45 @@ class TokensTest extends SecureProcessTest {
         assertThat(codeOf("GET /no/such/route", null)).isEqualTo(401);
         assertThat(codeOf("GET /console/../v1/status", null)).isEqualTo(401);
         assertThat(codeOf("POST /v1/%61dmin/vouch", reader)).isEqualTo(403);
+    }
+
+    @Test
+    void probesNeedNoTokenMetricsNeedNoReaderAndTheLogNamesWhoDidWhat() throws IOException {
+        startSecure(1);
+        assertThat(statusOf("GET /healthz", null)).isEqualTo(200);
+        assertThat(statusOf("GET /readyz", null)).isEqualTo(200);
+        String prometheus = secrets().secret(Grant.METRICS);
+        assertThat(statusOf("GET /metrics", prometheus)).isEqualTo(200);
+        assertThat(call(channel(prometheus), "grpc.health.v1.Health/Check")).isEqualTo(Status.Code.OK);
+        for (String route : List.of("POST /v1/read", "GET /v1/status", "GET /v1/subscribe", "GET /dcb/read"))
+            assertThat(codeOf(route, prometheus)).as(route).isEqualTo(403);
+        assertThat(call(channel(prometheus), "kestrel.v1.Store/Exchange")).isEqualTo(Status.Code.PERMISSION_DENIED);
+
+        String stranger = Token.newSecret();
+        assertThat(statusOf("GET /v1/status?token=" + stranger, stranger)).isEqualTo(401);
+        assertThat(call(channel(stranger), "kestrel.v1.Store/Read")).isEqualTo(Status.Code.UNAUTHENTICATED);
+        clientWith(() -> secrets().secret(Grant.READ)).append(sale("A1", "ada"));
+        committed(client().append(sale("A1", "ada")));
+        https("POST /v1/admin/remove-voter", addToken("ada", "admin"), "{\"id\":\n\"n1\"}", BodyHandlers.discarding());
+        kestrel("verify").succeeded();
+        Path backup = Files.createDirectory(dir.resolve("backup"));
+        Files.setPosixFilePermissions(backup, PosixFilePermissions.fromString("rwxr-xr-x"));
+        kestrel("backup", backup.toString()).succeeded();
+
+        assertThat(first().output())
+                .contains(
+                        "Denied POST /v1/read to token 'metrics' at 127.0.0.1",
+                        "Denied GET /v1/status to a caller with no known token",
+                        "Denied kestrel.v1.Store/Read to a caller with no known token",
+                        "Denied kestrel.v1.Store/Exchange to token 'read'",
+                        "Admin call POST /v1/admin/remove-voter by token 'ada' at 127.0.0.1: {\"id\": \"n1\"}",
+                        "Admin call POST /v1/admin/remove-voter by token 'ada' at 127.0.0.1 failed",
+                        "Admin call kestrel.v1.Admin/Verify by token 'admin'",
+                        "Backup by token 'admin'")
+                .doesNotContain(stranger);
+        for (Path folder : List.of(first().dataDir(), backup))
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+                    .isEqualTo("rwx------");
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -177,8 +178,16 @@ final class NodeOptions {
     }
 
     GatewayOptions gateway() {
-        GatewayOptions options = security.lock(GatewayOptions.of(grpc.resolve(), http.resolve()), cluster);
+        GatewayOptions options = security.lock(GatewayOptions.of(grpc.resolve(), http.resolve()), cluster)
+                .withHostNames(hostNames());
         return eventLoops == null ? options : options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
+    }
+
+    private List<String> hostNames() {
+        Stream<String> own = Stream.of(http, advertisedHttp, peerAddress())
+                .filter(Objects::nonNull)
+                .map(Address::host);
+        return Stream.concat(own, security.allowedHosts.stream()).toList();
     }
 
     private TreeOptions tree() {

@@ -11,6 +11,8 @@ import io.kestrel.gateway.access.TokenWatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,17 +34,28 @@ final class SecurityOptions {
     @Option(
             names = "--tokens",
             paramLabel = "FILE",
-            description = "Serve only clients with a token in this file, which may change at any time.")
+            description = "Serve only clients with a token in this file, which may change at any time. Needs --tls.")
     @Nullable
     Path tokens;
 
     @Option(names = "--insecure", description = "Listen beyond loopback even without --tls and --tokens.")
     boolean insecure;
 
+    @Option(
+            names = "--allow-host",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Without --tokens: further host names by which HTTP clients reach this node, or * for any.")
+    List<String> allowedHosts = new ArrayList<>();
+
     private @Nullable NodeCertificate certificate;
 
     void requireLockedOrLocal(Address... listening) {
         if (tls != null && tokens != null) return;
+        if (tokens != null) {
+            throw CommandFailure.invalid(
+                    "--tokens needs --tls, even with --insecure. Nodes prove themselves by certificate, so without one anybody could read and append through the peer port. 'kestrel certs' makes both.");
+        }
         for (Address address : listening) {
             if (address.isLoopback()) continue;
             if (!insecure) {

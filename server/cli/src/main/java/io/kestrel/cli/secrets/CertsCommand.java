@@ -81,7 +81,9 @@ public final class CertsCommand implements Runnable {
         table.add(secrets.tokens().path(), "every node, as --tokens");
         table.add(secrets.authority(), "every client, as --ca");
         for (Grant grant : Grant.values())
-            table.add(secrets.secretFile(grant), "clients with the right to " + grant + ", as --token-file");
+            table.add(
+                    secrets.secretFile(grant),
+                    grant == Grant.METRICS ? "Prometheus" : "clients with the right to " + grant + ", as --token-file");
         table.add(out.resolve("ca.key"), "nobody: whoever has it can join the cluster");
         return table.toString();
     }

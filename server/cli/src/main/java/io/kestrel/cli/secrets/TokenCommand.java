@@ -35,7 +35,9 @@ public final class TokenCommand {
     @Command(description = "Make a token, and print its secret. Only its hash is kept.")
     void add(
             @Parameters(paramLabel = "NAME", description = "Who it is for.") String name,
-            @Parameters(paramLabel = "GRANT", description = "read, append or admin. Each includes those before it.")
+            @Parameters(
+                            paramLabel = "GRANT",
+                            description = "metrics, read, append or admin. Each includes those before it.")
                     Grant grant,
             @Mixin Place place,
             @Mixin Output output) {

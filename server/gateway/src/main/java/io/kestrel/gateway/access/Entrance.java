@@ -7,4 +7,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls null if clients connect in the clear
  */
-public record Entrance(Lobby lobby, @Nullable ServerTls tls, Tokens tokens) {}
+public record Entrance(Lobby lobby, @Nullable ServerTls tls, Tokens tokens, SiteCheck sites, AuditLog audit) {}

@@ -9,16 +9,27 @@ import org.jspecify.annotations.Nullable;
 /** One token's standing. Every call made with the token shares it, so a change reaches open streams at once. */
 public final class Pass {
     /** For where no token is asked for. */
-    public static final Pass ANYONE = new Pass(Grant.ADMIN);
+    public static final Pass ANYONE = new Pass("a caller with no token", Grant.ADMIN);
 
+    private volatile String holder;
     private volatile @Nullable Grant grant;
 
-    Pass(Grant grant) {
+    private Pass(String holder, Grant grant) {
+        this.holder = holder;
         this.grant = grant;
     }
 
+    static Pass of(Token token) {
+        return new Pass(holderOf(token), token.grant());
+    }
+
+    /** As the audit log names it. */
+    String holder() {
+        return holder;
+    }
+
     /** Costs one volatile read. */
-    public void require(Grant needed) {
+    void require(Grant needed) {
         Grant held = grant;
         if (held == null) throw withdrawn();
         if (held.compareTo(needed) >= 0) return;
@@ -28,8 +39,14 @@ public final class Pass {
                 "this token grants %s, and the call needs one that grants %s".formatted(held, needed)));
     }
 
-    void change(@Nullable Grant newGrant) {
-        grant = newGrant;
+    /** @param token null if it has been revoked */
+    void change(@Nullable Token token) {
+        if (token != null) holder = holderOf(token);
+        grant = token == null ? null : token.grant();
+    }
+
+    private static String holderOf(Token token) {
+        return "token '" + token.name() + "'";
     }
 
     /** Not final, since the client may hold the token's successor. If not, its next call is turned away for good. */

@@ -1,9 +1,45 @@
 package io.kestrel.gateway.access;
 
-/** What one call rests on. It is checked when the call begins, and again before each piece of a long answer. */
-public record Permit(Pass pass, Grant needed) {
+import io.kestrel.model.Causes;
+import io.kestrel.model.InvalidRequestException;
+import java.net.SocketAddress;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one call rests on. It is checked when the call begins, and again before each piece of a long answer.
+ *
+ * @param call the method or route, as the audit log names it
+ */
+public record Permit(
+        Pass pass, Grant needed, String call, @Nullable SocketAddress from, AuditLog audit) {
     public Permit require() {
-        pass.require(needed);
+        require(needed);
         return this;
+    }
+
+    /** For one request of a stream that carries several kinds. */
+    public void require(Grant grant) {
+        try {
+            pass.require(grant);
+        } catch (InvalidRequestException denial) {
+            audit.denied(pass, call, from, String.valueOf(denial.getMessage()));
+            throw denial;
+        }
+    }
+
+    /** Does the call's work. If that takes admin rights it is logged first, so that not even a crash hides it. */
+    public void audited(Supplier<String> arguments, Runnable work) {
+        if (needed != Grant.ADMIN) {
+            work.run();
+            return;
+        }
+        audit.adminCall(this, arguments.get());
+        try {
+            work.run();
+        } catch (RuntimeException failure) {
+            audit.adminCallFailed(this, String.valueOf(Causes.unwrap(failure).getMessage()));
+            throw failure;
+        }
     }
 }

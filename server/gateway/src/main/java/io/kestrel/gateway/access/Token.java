@@ -20,7 +20,7 @@ public record Token(String name, Grant grant, String sha256) {
     public static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._@-]{0,62}";
 
     private static final Pattern LINE =
-            Pattern.compile("(" + NAME_PATTERN + ")\\s+(read|append|admin)\\s+sha256:([0-9a-f]{64})");
+            Pattern.compile("(" + NAME_PATTERN + ")\\s+(metrics|read|append|admin)\\s+sha256:([0-9a-f]{64})");
 
     /** The prefix lets a scanner find a secret that has been committed by mistake. */
     public static String newSecret() {

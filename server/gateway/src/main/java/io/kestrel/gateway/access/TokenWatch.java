@@ -104,7 +104,7 @@ public final class TokenWatch implements AutoCloseable {
     }
 
     private String complaintAbout(Parsed parsed) {
-        return "In %s, lines %s are not 'NAME read|append|admin sha256:HASH'. Remove them, and use 'kestrel token add'."
+        return "In %s, lines %s are not 'NAME metrics|read|append|admin sha256:HASH'. Remove them, and use 'kestrel token add'."
                 .formatted(file, parsed.badLines);
     }
 }

@@ -42,13 +42,14 @@ public final class Tokens {
 
     /** Of two lines with one secret, the lesser grant counts. */
     synchronized void replace(List<Token> tokens) {
-        Map<String, Grant> grants = new HashMap<>();
-        for (Token token : tokens) grants.merge(token.sha256(), token.grant(), (a, b) -> a.compareTo(b) < 0 ? a : b);
+        Map<String, Token> byHash = new HashMap<>();
+        for (Token token : tokens)
+            byHash.merge(token.sha256(), token, (a, b) -> a.grant().compareTo(b.grant()) <= 0 ? a : b);
 
         Map<String, Pass> earlier = passesByHash;
         Map<String, Pass> passes = new HashMap<>();
-        earlier.forEach((hash, pass) -> pass.change(grants.get(hash)));
-        grants.forEach((hash, grant) -> passes.put(hash, earlier.getOrDefault(hash, new Pass(grant))));
+        earlier.forEach((hash, pass) -> pass.change(byHash.get(hash)));
+        byHash.forEach((hash, token) -> passes.put(hash, earlier.getOrDefault(hash, Pass.of(token))));
         passesByHash = passes;
         entries = passes.entrySet().stream()
                 .map(pass -> new Entry(HexFormat.of().parseHex(pass.getKey()), pass.getValue()))

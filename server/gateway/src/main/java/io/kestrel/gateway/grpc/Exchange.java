@@ -5,7 +5,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.gateway.access.Pass;
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Client;
 import io.kestrel.model.InvalidRequestException;
@@ -55,7 +55,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     private final EventExecutor loop;
     private final AdmissionControl admission;
     private final Client client;
-    private final Pass pass = TokenCheck.permit().pass();
+    private final Permit permit = TokenCheck.permit();
     private final ReplyBuffer replies;
     private final Backlog backlog;
     private final FairScheduler scheduler;
@@ -104,7 +104,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         if (closed) return;
         awaitingMessage = false;
         try {
-            pass.require(Grant.READ);
+            permit.require(Grant.READ);
             RequestsReader opened = new RequestsReader(message);
             if (!opened.history().isEmpty()) pinned = FromWire.uuid("history", opened.history());
             if (opened.hasNext()) backlog.add(opened, message.length, pinned, System.nanoTime());
@@ -219,7 +219,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
             admission.requireHistory(message.pinned());
             charge = admission.admit(client, bytes);
             ExchangeRequest request = from.request();
-            pass.require(request.ask() instanceof ExchangeRequest.Appending ? Grant.APPEND : Grant.READ);
+            permit.require(request.ask() instanceof ExchangeRequest.Appending ? Grant.APPEND : Grant.READ);
             pending = new PendingRequest(request, charge, onDone);
             outcome = pending.submit(
                     request, admission, new Caller(client.id(), message.arrivalNanos() + timeoutNanos(request)));

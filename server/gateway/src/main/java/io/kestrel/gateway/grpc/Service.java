@@ -12,6 +12,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.InvalidRequestException;
@@ -118,6 +119,7 @@ public final class Service {
         private final Q prototype;
         private final Streaming<Q, A> body;
         private final @Nullable Function<RuntimeException, A> onFailure;
+        private final Permit permit = TokenCheck.permit();
         private final Call call;
         private boolean received;
         private boolean sentHeaders;
@@ -133,7 +135,7 @@ public final class Service {
             this.prototype = prototype;
             this.body = body;
             this.onFailure = onFailure;
-            this.call = new Call(admission, GrpcServer.clientOf(grpc), TokenCheck.permit(), timeout(), grpc::isReady);
+            this.call = new Call(admission, GrpcServer.clientOf(grpc), permit, timeout(), grpc::isReady);
         }
 
         @Override
@@ -188,7 +190,8 @@ public final class Service {
             try {
                 call.requireHistory(GrpcServer.pinnedBy(headers));
                 if (!Heap.hasRoomFor(bytes.length)) throw WireSizeEstimator.verdict(prototype, bytes, 0, bytes.length);
-                body.answer(RequestParser.parse(prototype, bytes, 0, bytes.length), call, this);
+                Q request = RequestParser.parse(prototype, bytes, 0, bytes.length);
+                permit.audited(request::toString, () -> body.answer(request, call, this));
             } catch (RuntimeException e) {
                 fail(e);
                 return;

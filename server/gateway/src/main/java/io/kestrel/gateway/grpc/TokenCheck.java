@@ -15,8 +15,10 @@ import io.kestrel.gateway.access.Permit;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.CallErrors;
+import java.net.SocketAddress;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a call away on its headers, before any of its messages is read. */
 final class TokenCheck implements ServerInterceptor {
@@ -37,8 +39,8 @@ final class TokenCheck implements ServerInterceptor {
             Map.entry("umadb.v1.DCB/Subscribe", Grant.READ),
             Map.entry("umadb.v1.DCB/Head", Grant.READ),
             Map.entry("umadb.v1.DCB/GetTrackingInfo", Grant.READ),
-            Map.entry("grpc.health.v1.Health/Check", Grant.READ),
-            Map.entry("grpc.health.v1.Health/Watch", Grant.READ),
+            Map.entry("grpc.health.v1.Health/Check", Grant.METRICS),
+            Map.entry("grpc.health.v1.Health/Watch", Grant.METRICS),
             Map.entry(REFLECTION, Grant.READ));
 
     private static final Context.Key<Permit> PERMIT = Context.key("kestrel-permit");
@@ -58,14 +60,13 @@ final class TokenCheck implements ServerInterceptor {
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         String method = call.getMethodDescriptor().getFullMethodName();
+        SocketAddress from = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
         Permit permit;
         try {
-            Pass pass = entrance.tokens().identify(headers.get(CallErrors.AUTHORIZATION));
-            entrance.lobby()
-                    .admit(
-                            call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-                            call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
-            permit = new Permit(pass, NEEDS.getOrDefault(method, Grant.ADMIN)).require();
+            Pass pass = identify(headers, method, from);
+            entrance.lobby().admit(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), from);
+            permit =
+                    new Permit(pass, NEEDS.getOrDefault(method, Grant.ADMIN), method, from, entrance.audit()).require();
         } catch (InvalidRequestException | UnavailableException denial) {
             deny(call, denial);
             return new ServerCall.Listener<>() {};
@@ -78,6 +79,15 @@ final class TokenCheck implements ServerInterceptor {
             return method.equals(REFLECTION) ? checkingEachMessage(listener, call, permit) : listener;
         } finally {
             permitted.detach(before);
+        }
+    }
+
+    private Pass identify(Metadata headers, String method, @Nullable SocketAddress from) {
+        try {
+            return entrance.tokens().identify(headers.get(CallErrors.AUTHORIZATION));
+        } catch (InvalidRequestException denial) {
+            entrance.audit().denied(null, method, from, String.valueOf(denial.getMessage()));
+            throw denial;
         }
     }
 

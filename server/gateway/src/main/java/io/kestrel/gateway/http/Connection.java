@@ -120,14 +120,26 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private Upload receive(HttpRequest head) {
         var upload = new Upload(head, client.arriving());
         try {
+            entrance.sites().check(head);
             upload.identifiedAs(entrance.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
             if (!admitted) entrance.lobby().admit(channel.localAddress(), channel.remoteAddress());
             admitted = true;
-        } catch (InvalidRequestException unknown) {
-            if (router.needsNoToken(head)) upload.identifiedAs(Pass.ANYONE);
-            else upload.reject(unknown);
+        } catch (InvalidRequestException denial) {
+            if (router.needsNoToken(head)) {
+                upload.identifiedAs(Pass.ANYONE);
+            } else {
+                entrance.audit()
+                        .denied(null, nameOf(head), channel.remoteAddress(), String.valueOf(denial.getMessage()));
+                upload.reject(denial);
+            }
         }
         return upload;
+    }
+
+    /** Without the parameters, among which a careless client may have put its secret. */
+    private static String nameOf(HttpRequest head) {
+        int parameters = head.uri().indexOf('?');
+        return head.method() + " " + (parameters < 0 ? head.uri() : head.uri().substring(0, parameters));
     }
 
     /** @param pipelined whether it waited for an earlier request of its own connection, and not for the loop */
@@ -141,8 +153,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
         var response = new Response(channel, modern, written -> written.addListener(_ -> onAnswered(keepOpen)));
         if (!keepOpen) response.header("Connection", "close");
-        // An operator needs the status most when the node is overloaded.
-        boolean spared = next.head().uri().startsWith(AdminRoutes.STATUS);
+        // An operator needs the status most when the node is overloaded, and a supervisor would restart it for a failed
+        // probe.
+        boolean spared = next.head().uri().startsWith(AdminRoutes.STATUS)
+                || ProbeRoutes.isProbe(next.head().uri());
         Duration waited = spared ? Duration.ZERO : Transport.sinceArrival(channel);
         if (!spared && !pipelined && Overflow.sheds(waited)) {
             next.release();
@@ -152,11 +166,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
         try {
             Request request = next.finish();
-            Permit permit = new Permit(next.pass(), router.grantNeededFor(request)).require();
+            Permit permit = new Permit(
+                            next.pass(),
+                            router.grantNeededFor(request),
+                            nameOf(next.head()),
+                            channel.remoteAddress(),
+                            entrance.audit())
+                    .require();
             Call started = new Call(admission, client, permit, timeLeft(request, waited), channel::isWritable);
-            if (!request.path().equals(AdminRoutes.STATUS)) started.admit(request.bodyBytes());
+            if (!request.path().equals(AdminRoutes.STATUS) && !ProbeRoutes.isProbe(request.path()))
+                started.admit(request.bodyBytes());
             call = started;
-            router.dispatch(request, started, response);
+            router.dispatch(request, permit, started, response);
         } catch (InvalidRequestException | UnavailableException e) {
             Answers.sendFailure(response, e);
         }

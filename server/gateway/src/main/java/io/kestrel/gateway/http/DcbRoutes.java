@@ -37,6 +37,7 @@ final class DcbRoutes {
     private static void append(Request request, Call call, Response response) {
         long startNanos = System.nanoTime();
         Append append = request.json(DcbRoutes::append);
+        if (request.idempotencyKey() instanceof String key) append = append.withKey(key);
         AppendResult answer = call.settle(append);
         boolean failed = answer instanceof AppendResult.Conflict;
         if (!failed && !(answer instanceof AppendResult.Committed)) {

@@ -28,17 +28,21 @@ final class FromJson {
 
     private FromJson() {}
 
-    /** An append without a key is given a new one. */
     static Append append(JsonIn in) {
+        return keyedAppend(in, null);
+    }
+
+    /** An append with a key in neither its body nor its header is given a new one. */
+    static Append keyedAppend(JsonIn in, @Nullable String headerKey) {
         List<Event> events = List.of();
         Condition condition = Condition.NONE;
-        String key = null;
+        String key = headerKey;
         boolean wantsMissed = false;
         for (String field : in.fields("events", "condition", "key", "wantsMissed")) {
             switch (field) {
                 case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
                 case "condition" -> condition = condition(in);
-                case "key" -> key = in.string();
+                case "key" -> key = key(in, headerKey);
                 default -> wantsMissed = in.flag();
             }
         }
@@ -100,6 +104,13 @@ final class FromJson {
             }
         }
         return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata);
+    }
+
+    private static String key(JsonIn in, @Nullable String headerKey) {
+        String key = in.string();
+        if (headerKey != null && !headerKey.equals(key))
+            throw in.malformed("differs from the " + Request.IDEMPOTENCY_KEY + " header; give one of them");
+        return key;
     }
 
     private static ReadRequest read(JsonIn in, SelectionFields single, String... known) {

@@ -44,9 +44,10 @@ public final class HttpServer implements AutoCloseable {
         routes.addAll(DcbRoutes.all());
         routes.add(OpenApi.route());
         routes.add(MetricsRoute.of(admission, admin));
+        routes.addAll(ProbeRoutes.all(admission.store()));
         routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);
-        var open = new Entrance(entrance.lobby(), null, Tokens.notAskedFor());
+        var open = new Entrance(entrance.lobby(), null, Tokens.notAskedFor(), entrance.sites(), entrance.audit());
         Rehearsal.run(transport, channel -> equip(channel, open, admission, router));
         ServerBootstrap server = new ServerBootstrap()
                 .group(transport.acceptor(), transport.loops())

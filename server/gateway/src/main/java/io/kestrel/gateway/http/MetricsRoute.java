@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.metrics.Metrics;
 import io.kestrel.node.Administration;
@@ -19,9 +20,10 @@ final class MetricsRoute {
     static Route of(AdmissionControl admission, Administration admin) {
         var route = new MetricsRoute(admission, admin);
         return Route.get(
-                "/metrics",
-                (_, _, response) ->
-                        response.bytes(Metrics.CONTENT_TYPE, route.metrics().scrape()));
+                        "/metrics",
+                        (_, _, response) -> response.bytes(
+                                Metrics.CONTENT_TYPE, route.metrics().scrape()))
+                .needing(Grant.METRICS);
     }
 
     private synchronized Metrics metrics() {

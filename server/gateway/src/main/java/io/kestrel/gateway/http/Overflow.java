@@ -11,6 +11,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Sheds the queue that stands in the sockets of a loop that has fallen behind. Serving it in order would keep every caller
@@ -31,7 +33,9 @@ final class Overflow extends ChannelInboundHandlerAdapter {
     private static final byte[] WHOLE_REFUSAL = ascii("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n"
             + "Retry-After: 1\r\nContent-Type: application/json\r\nContent-Length: " + REFUSAL.length + "\r\n\r\n"
             + BODY);
-    private static final ByteBuf STATUS_REQUEST = Unpooled.wrappedBuffer(ascii("GET " + AdminRoutes.STATUS));
+    private static final List<ByteBuf> SPARED = Stream.of(AdminRoutes.STATUS, ProbeRoutes.ALIVE, ProbeRoutes.READY)
+            .map(path -> Unpooled.wrappedBuffer(ascii("GET " + path)))
+            .toList();
 
     private static final FastThreadLocal<int[]> LATE_ON_THIS_LOOP = new FastThreadLocal<>() {
         @Override
@@ -72,7 +76,8 @@ final class Overflow extends ChannelInboundHandlerAdapter {
     private static boolean isHopeless(ChannelHandlerContext context, ByteBuf bytes) {
         return isStanding()
                 && Transport.sinceArrival(context.channel()).compareTo(NOT_WORTH_DECODING) > 0
-                && !ByteBufUtil.equals(bytes, bytes.readerIndex(), STATUS_REQUEST, 0, STATUS_REQUEST.capacity());
+                && SPARED.stream()
+                        .noneMatch(start -> ByteBufUtil.equals(bytes, bytes.readerIndex(), start, 0, start.capacity()));
     }
 
     private static boolean isStanding() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A whole HTTP request. Its Content-Type is ignored, since {@code curl -d} calls JSON a form. */
 final class Request {
     static final String TIMEOUT = "timeoutMillis";
+    static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
     private final HttpRequest head;
     private final byte[] body;
@@ -49,7 +50,24 @@ final class Request {
     @Nullable
     String parameter(String name) {
         String raw = raw(name);
-        if (raw == null) return null;
+        return raw == null ? null : utf8(name, raw);
+    }
+
+    /** The key in the header, if there is one. */
+    @Nullable
+    String idempotencyKey() {
+        if (!head.headers().contains(IDEMPOTENCY_KEY)) return null;
+        List<String> values = head.headers().getAll(IDEMPOTENCY_KEY);
+        if (values.size() > 1) throw InvalidRequestException.malformed(IDEMPOTENCY_KEY, "is given more than once");
+        return utf8(IDEMPOTENCY_KEY, values.getFirst());
+    }
+
+    /** For the audit log. */
+    String startOfBody() {
+        return new String(body, 0, Math.min(body.length, 1024), StandardCharsets.UTF_8);
+    }
+
+    private static String utf8(String name, String raw) {
         ByteString bytes = ByteString.copyFrom(raw, StandardCharsets.ISO_8859_1);
         if (!bytes.isValidUtf8()) throw InvalidRequestException.malformed(name, "is not valid UTF-8");
         return bytes.toStringUtf8();

@@ -54,6 +54,11 @@ final class Response {
         finish();
     }
 
+    void empty(HttpResponseStatus newStatus) {
+        status = newStatus;
+        finish();
+    }
+
     /** With a body that was encoded beforehand. */
     void refuse(byte[] json) {
         status = HttpResponseStatus.SERVICE_UNAVAILABLE;

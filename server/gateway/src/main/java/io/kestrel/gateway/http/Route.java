@@ -6,11 +6,14 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 
 /**
+ * @param path may end in {@link #NAME}, which stands for any last segment
  * @param parameters the query parameters that it takes, besides the timeout
  * @param blocks whether it needs a virtual thread, for which it may have to queue behind long reads
- * @param needs what the token must grant. Unless a route says otherwise, a POST is for admins.
+ * @param needs what the token must grant. Unless a route says otherwise, all but a GET is for admins.
  */
 record Route(HttpMethod method, String path, List<String> parameters, boolean blocks, Grant needs, Handler handler) {
+    static final String NAME = "{name}";
+
     /** What it throws becomes the answer. */
     interface Handler {
         void handle(Request request, Call call, Response response);
@@ -22,7 +25,11 @@ record Route(HttpMethod method, String path, List<String> parameters, boolean bl
     }
 
     static Route post(String path, Handler handler) {
-        return new Route(HttpMethod.POST, path, List.of(), true, Grant.ADMIN, handler);
+        return of(HttpMethod.POST, path, handler);
+    }
+
+    static Route of(HttpMethod method, String path, Handler handler) {
+        return new Route(method, path, List.of(), true, Grant.ADMIN, handler);
     }
 
     Route nonBlocking() {
@@ -31,7 +38,12 @@ record Route(HttpMethod method, String path, List<String> parameters, boolean bl
 
     /** The console's own files hold no data, and a browser must load them before it can ask for a token. */
     boolean isOpen() {
-        return method.equals(HttpMethod.GET) && (path.equals("/") || path.startsWith("/console/"));
+        return method.equals(HttpMethod.GET)
+                && (path.equals("/") || path.startsWith("/console/") || ProbeRoutes.isProbe(path));
+    }
+
+    boolean takesBody() {
+        return method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
     }
 
     Route needing(Grant grant) {

@@ -1,7 +1,9 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.protocol.FromWire;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -20,15 +22,16 @@ final class Router {
     /** Parsing more would hold up the event loop's other connections. */
     private static final int LARGEST_INLINE_BODY_BYTES = 64 << 10;
 
-    private final Map<String, Route> routes = new TreeMap<>();
+    private final Map<String, Map<HttpMethod, Route>> routes = new TreeMap<>();
 
     Router(List<Route> list) {
-        for (Route route : list) routes.put(route.path(), route);
+        for (Route route : list)
+            routes.computeIfAbsent(route.path(), _ -> new TreeMap<>()).put(route.method(), route);
     }
 
     /** Only the plainest spelling of an open route counts, and only without a body. */
     boolean needsNoToken(HttpRequest head) {
-        Route route = routes.get(head.uri());
+        Route route = routes.getOrDefault(head.uri(), Map.of()).get(head.method());
         return route != null
                 && route.isOpen()
                 && HttpUtil.getContentLength(head, 0L) == 0
@@ -36,55 +39,65 @@ final class Router {
     }
 
     Grant grantNeededFor(Request request) {
-        Route route = routes.get(request.path());
+        Route route = routesAt(request.path()).get(request.method());
         return route == null ? Grant.READ : route.needs();
     }
 
-    void dispatch(Request request, Call call, Response response) {
-        Route route = routes.get(request.path());
+    void dispatch(Request request, Permit permit, Call call, Response response) {
+        Route route = routesAt(request.path()).get(request.method());
         boolean blocks = route != null && route.blocks();
         if (blocks) response.paceBy(call);
         if (blocks || request.bodyBytes() > LARGEST_INLINE_BODY_BYTES)
-            call.start(() -> serve(route, request, call, response));
-        else serve(route, request, call, response);
+            call.start(() -> serve(route, request, permit, call, response));
+        else serve(route, request, permit, call, response);
     }
 
-    private void serve(@Nullable Route route, Request request, Call call, Response response) {
+    private Map<HttpMethod, Route> routesAt(String path) {
+        Map<HttpMethod, Route> exact = routes.get(path);
+        return exact != null
+                ? exact
+                : routes.getOrDefault(path.substring(0, path.lastIndexOf('/') + 1) + Route.NAME, Map.of());
+    }
+
+    private void serve(@Nullable Route route, Request request, Permit permit, Call call, Response response) {
         try {
+            // What anyone may ask for does not even name the history.
+            if (route != null && route.isOpen()) {
+                route.handler().handle(request, call, response);
+                return;
+            }
             UUID history = call.history();
             if (history != null) response.header(HISTORY, history);
             if (route == null) {
-                Answers.sendError(
-                        response,
-                        HttpResponseStatus.NOT_FOUND,
-                        "not_found",
-                        "no such route; use one of "
-                                + routes.keySet().stream()
-                                        .filter(path -> !path.startsWith("/console/"))
-                                        .collect(Collectors.joining(", ")));
-            } else if (!route.method().equals(request.method())) {
-                response.header("Allow", route.method());
-                Answers.sendError(
-                        response,
-                        HttpResponseStatus.METHOD_NOT_ALLOWED,
-                        "method_not_allowed",
-                        "use " + route.method() + " on " + route.path());
-            } else if (route.method().equals(HttpMethod.POST)
-                    && request.header("Sec-Fetch-Site").equals("cross-site")) {
-                // Any Content-Type is accepted, so any web page could otherwise post to a node on its reader's machine.
-
-                Answers.sendError(
-                        response,
-                        HttpResponseStatus.FORBIDDEN,
-                        "forbidden",
-                        "a page from another site may not post here");
-            } else {
-                request.requireOnlyParameters(route.parameters());
-                call.requireHistory(FromWire.uuid(HISTORY, request.header(HISTORY)));
-                route.handler().handle(request, call, response);
+                explainMissing(request, response);
+                return;
             }
+            request.requireOnlyParameters(route.parameters());
+            if (request.hasBody() && !route.takesBody())
+                throw InvalidRequestException.malformed("body", "is not read by a " + route.method() + "; send none");
+            call.requireHistory(FromWire.uuid(HISTORY, request.header(HISTORY)));
+            permit.audited(request::startOfBody, () -> route.handler().handle(request, call, response));
         } catch (RuntimeException e) {
             Answers.sendFailure(response, e);
         }
+    }
+
+    private void explainMissing(Request request, Response response) {
+        Map<HttpMethod, Route> others = routesAt(request.path());
+        if (others.isEmpty()) {
+            String paths = routes.keySet().stream()
+                    .filter(path -> !path.startsWith("/console/"))
+                    .collect(Collectors.joining(", "));
+            Answers.sendError(
+                    response, HttpResponseStatus.NOT_FOUND, "not_found", "no such route; use one of " + paths);
+            return;
+        }
+        String methods = others.keySet().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
+        response.header("Allow", methods);
+        Answers.sendError(
+                response,
+                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                "method_not_allowed",
+                "use " + methods + " on " + request.path());
     }
 }

@@ -6,6 +6,7 @@ import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
@@ -41,11 +42,15 @@ final class StoreRoutes {
     }
 
     private static void append(Request request, Call call, Response response) {
-        Append append = request.json(FromJson::append);
+        Append append = request.json(in -> FromJson.keyedAppend(in, request.idempotencyKey()));
         response.when(call.submit(append), answer -> Answers.send(response, answer, append.key()));
     }
 
     private static void group(Request request, Call call, Response response) {
+        if (request.idempotencyKey() != null) {
+            throw InvalidRequestException.malformed(
+                    Request.IDEMPOTENCY_KEY, "cannot stand for a whole group; give each member its own key");
+        }
         Group group = request.json(FromJson::group);
         response.when(call.submit(group), answers -> Answers.send(response, group, answers));
     }

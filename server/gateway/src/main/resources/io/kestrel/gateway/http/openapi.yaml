@@ -14,6 +14,7 @@ paths:
     post:
       operationId: append
       summary: Append events, if a condition holds
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Append"}}}}
       responses:
         "200":
@@ -161,6 +162,21 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Status"}}}}
+  /healthz:
+    get:
+      operationId: alive
+      summary: Whether this node's process answers
+      security: []
+      responses:
+        "200": {description: It does.}
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether this node serves clients
+      security: []
+      responses:
+        "200": {description: It does.}
+        "503": {description: It does not. Its status says why.}
   /metrics:
     get:
       operationId: metrics
@@ -228,6 +244,8 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
+  parameters:
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: The same as `key` in the body., schema: {$ref: "#/components/schemas/Name"}}
   responses:
     Failure:
       description: >
@@ -323,7 +341,7 @@ components:
       type: object
       required: [error, message]
       properties:
-        error: {enum: [conflict, refused, unknown, invalid, declined, forbidden, not_found, method_not_allowed]}
+        error: {enum: [conflict, refused, unknown, invalid, declined, not_found, method_not_allowed]}
         message: {type: string}
         clause: {type: integer, description: "conflict: the broken clause, counted from 0."}
         position: {$ref: "#/components/schemas/Position"}

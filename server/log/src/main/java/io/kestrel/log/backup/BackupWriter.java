@@ -3,6 +3,7 @@ package io.kestrel.log.backup;
 import io.kestrel.log.Batch;
 import io.kestrel.log.ChainHead;
 import io.kestrel.log.Disk;
+import io.kestrel.log.PrivateFolder;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class BackupWriter implements AutoCloseable {
 
     /** @param fileBytes a file ends with the batch that takes it to this size */
     public static BackupWriter open(Path folder, UUID history, long fileBytes) throws IOException {
-        Disk.createDirectory(folder.toAbsolutePath());
+        PrivateFolder.prepare(folder.toAbsolutePath(), "lock");
         if (Manifest.readFrom(folder).isEmpty()) requireEmpty(folder);
         FileChannel lock =
                 FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
