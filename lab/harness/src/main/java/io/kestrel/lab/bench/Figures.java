@@ -10,15 +10,13 @@ import java.util.Map;
 
 /** The figures that the scenarios share, under the same names in each. */
 public final class Figures {
-    private Figures() {}
+    /** The nodes and the clients together. */
+public static final String ALL = "all";
+
+private Figures() {}
 
     /** Rates, the mix, the processor's use, and how well the driver kept up. */
     public static void addLoad(Report report, Phase phase) {
-        double cores =
-                phase.cores().values().stream().mapToDouble(Double::doubleValue).sum();
-        Map<String, Double> perRate = new LinkedHashMap<>(phase.cores());
-        perRate.put("all", cores);
-        perRate.replaceAll((name, used) -> used * 100_000 / phase.committedPerSecond());
         report.figure("unanswered", phase.unanswered())
                 .figure("committedPerSecond", phase.committedPerSecond())
                 .figure("attemptsPerSecond", phase.attemptsPerSecond())
@@ -27,9 +25,26 @@ public final class Figures {
                 .figure("mixPercent", phase.mixPercent())
                 .figure("seconds", phase.seconds())
                 .figure("cores", phase.cores())
-                .figure("coresPer100k", perRate)
+                .figure("coresPer100k", coresPer100k(phase.cores(), phase.committedPerSecond()))
+.figure("cpuMicrosPerAppend", cpuMicrosPerAppend(phase))
                 .figure("driverBusiestThread", phase.busiestDriverThread())
                 .figure("driverLateP99Ms", phase.lateness().p99Ms());
+        if (!phase.allocatedBytesPerAppend().isEmpty()) report.figure("allocatedBytesPerAppend", allocatedBytesPerAppend(phase));
+    }
+
+    /** Like the next two, this has a member for each process, and {@link #ALL}. */
+    public static Map<String, Double> coresPer100k(Map<String, Double> cores, double committedPerSecond) {
+        return withSum(cores, 100_000 / committedPerSecond);
+    }
+
+    public static Map<String, Double> cpuMicrosPerAppend(Phase phase) {
+        return withSum(phase.cores(), 1e6 / phase.committedPerSecond());
+    }
+
+    public static Map<String, Double> allocatedBytesPerAppend(Phase phase) {
+        Map<String, Double> bytes = withSum(phase.allocatedBytesPerAppend(), 1);
+        if (!bytes.keySet().containsAll(phase.cores().keySet())) bytes.put(ALL, Double.NaN);
+        return bytes;
     }
 
     /** Each percentile as a field with one member for each group. */
@@ -53,7 +68,14 @@ public final class Figures {
                         Numbers.format((double) calls) + " calls had no answer, warm-up included: " + reason));
     }
 
-    private static Map<String, Double> percentile(Map<String, Waits> groups, double percentile) {
+    private static Map<String, Double> withSum(Map<String, Double> byProcess, double factor) {
+        Map<String, Double> values = new LinkedHashMap<>(byProcess);
+        values.put(ALL, byProcess.values().stream().mapToDouble(Double::doubleValue).sum());
+        values.replaceAll((_, value) -> value * factor);
+        return values;
+    }
+
+    public static Map<String, Double> percentile(Map<String, Waits> groups, double percentile) {
         Map<String, Double> values = new LinkedHashMap<>();
         groups.forEach((name, waits) -> values.put(name, waits.percentileMs(percentile)));
         return values;

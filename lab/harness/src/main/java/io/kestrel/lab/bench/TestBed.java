@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench;
 
+import java.util.HashMap;
+import io.kestrel.lab.cluster.NodeHttp;
+
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
@@ -57,10 +60,12 @@ public final class TestBed implements AutoCloseable {
         int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
-        processes = new ProcessUse(this::pids);
+        processes = new ProcessUse(this::pids, this::allocatedBytes);
         observer = newClient(PATIENCE);
         ledger = new Ledger(observer.read(NodeCopy.HEAD).head());
         plotProcesses();
+        // A node's first scrape loads classes, which must not happen just as a measurement begins.
+        allocatedBytes();
     }
 
     /** On a cluster that the caller started, and will stop. */
@@ -209,6 +214,15 @@ public final class TestBed implements AutoCloseable {
         return cluster.nodes().stream()
                 .filter(LocalNode::isAlive)
                 .collect(Collectors.toMap(LocalNode::id, LocalNode::pid));
+    }
+
+    private Map<String, Double> allocatedBytes() {
+        Map<String, NodeHttp> nodes = new HashMap<>();
+        if (cluster == null) status().members().forEach(member -> nodes.put(member.id(), new NodeHttp(member.httpAddress())));
+        else cluster.nodes().forEach(node -> nodes.put(node.id(), node.http()));
+        Map<String, Double> bytes = new HashMap<>();
+        nodes.forEach((id, http) -> http.metric("kestrel_allocated_bytes_total").ifPresent(total -> bytes.put(id, total)));
+        return bytes;
     }
 
     private void plotProcesses() {

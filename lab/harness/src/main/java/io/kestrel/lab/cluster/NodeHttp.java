@@ -1,5 +1,7 @@
 package io.kestrel.lab.cluster;
 
+import java.util.OptionalDouble;
+
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -70,6 +72,18 @@ public final class NodeHttp {
             return answer.code() == 200 ? Optional.of(toStatus(answer.json())) : Optional.empty();
         } catch (IOException | UncheckedIOException unreachable) {
             return Optional.empty();
+        }
+    }
+
+    /** One of the node's Prometheus samples, by its name and labels. Empty if the node does not tell. */
+    public OptionalDouble metric(String sample) {
+        try {
+            return send(request("/metrics").timeout(STATUS_TIMEOUT)).body().lines()
+                    .filter(line -> line.startsWith(sample + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(sample.length())))
+                    .findFirst();
+        } catch (IOException unreachable) {
+            return OptionalDouble.empty();
         }
     }
 

@@ -1,5 +1,9 @@
 package io.kestrel.cli.bench;
 
+import io.kestrel.lab.bench.peers.Etcd;
+import io.kestrel.lab.bench.peers.Postgres;
+import io.kestrel.lab.bench.peers.UmaDb;
+
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.lab.bench.fleet.FleetScenario;
 import io.kestrel.lab.bench.fleet.Host;
@@ -47,15 +51,14 @@ public final class BenchCommand {
     int onsale(
             @Mixin BenchRunner runner,
             @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
-            @Option(names = "--no-rehearsal", description = "Leave the small hot show out of the warm-up.")
-                    boolean noRehearsal,
+            
             @Option(
                             names = "--data-bytes",
                             paramLabel = "N",
                             defaultValue = "300",
                             description = "The mean size of an event's data. Default: ${DEFAULT-VALUE}.")
                     int dataBytes) {
-        return runner.run(new OnSaleScenario(!noFloor, dataBytes, !noRehearsal));
+        return runner.run(new OnSaleScenario(!noFloor, dataBytes));
     }
 
     @Command(description = "The same bytes a second through bare replication.")
@@ -86,15 +89,17 @@ public final class BenchCommand {
     }
 
     @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")
-    int storm(@Mixin BenchRunner runner) {
-        return runner.run(new StormScenario(Manner.TOLERANT));
+    int storm(@Mixin BenchRunner runner,
+@Option(names = "--returns", paramLabel = "N", defaultValue = "0", description = "So many uses come back each second, for 6 s.") int returns) {
+if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
+return runner.run(new StormScenario(Manner.LIMIT, returns));
     }
 
     @Command(name = "storm-plain", description = "The same crowd with plain DCB conditions only.")
     int stormPlain(
             @Mixin BenchRunner runner,
             @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive) {
-        return runner.run(new StormScenario(naive ? Manner.NAIVE : Manner.PLAIN));
+        return runner.run(new StormScenario(naive ? Manner.NAIVE : Manner.PLAIN, 0));
     }
 
     @Command(description = "The on-sale on --nodes N processes: 5 voters, 40%% application servers, and read replicas.")

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.metrics;
 
 import io.kestrel.gateway.call.AdmissionControl;
+import com.sun.management.ThreadMXBean;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.Administration;
@@ -130,6 +131,8 @@ public final class Metrics {
                         new FileDescriptorMetrics(),
                         new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(registry));
+        if (ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)
+            counter("allocated_bytes", "Allocated on the heap", threads::getTotalThreadAllocatedBytes);
         // Micrometer's own binder would allocate a report at every collection.
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             counter(

@@ -1,5 +1,14 @@
 package io.kestrel.lab.bench.audit;
 
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import io.kestrel.client.decision.Outcome;
+import java.util.Queue;
+import io.kestrel.tickets.Refusal;
+import io.kestrel.tickets.Rules;
+
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
@@ -24,13 +33,15 @@ public final class Ledger {
     private final Map<Long, AtomicIntegerArray> pages = new ConcurrentHashMap<>();
     private final Map<Event, Doubt> doubts = new ConcurrentHashMap<>();
     private final List<Witness> witnesses = new CopyOnWriteArrayList<>();
-    private final LongAccumulator highest;
+    private final Queue<Claim> claims = new ConcurrentLinkedQueue<>();
+private final Map<String, Long> expectedFullest = new ConcurrentHashMap<>();
+private final AtomicLong highest;
     private final Violations violations = new Violations();
 
     /** @param start the head before the run; whatever follows it must be accounted for here */
     public Ledger(Position start) {
         this.start = start.value();
-        highest = new LongAccumulator(Math::max, this.start);
+        highest = new AtomicLong(this.start);
     }
 
     public Position start() {
@@ -53,7 +64,33 @@ public final class Ledger {
         if (!page.compareAndSet((int) (position & PAGE_MASK), NOTHING, fingerprint)) {
             violations.add("position " + position + " was acknowledged to two appends");
         }
-        highest.accumulate(position);
+        if (position > highest.get()) highest.accumulateAndGet(position, Math::max);
+    }
+
+    /**
+     * A purchase of {@code events} was turned down, which must have been right at some moment of it.
+     *
+     * @param acknowledgedBefore what {@link #highestAcknowledged} was when the purchase began
+     */
+    public void refused(List<Event> events, Outcome.Declined<Refusal> answer, Rules rules, long acknowledgedBefore) {
+        long position = answer.head().value();
+        if (position < acknowledgedBefore) {
+            violations.add("a refusal rests on position %s, but %s was acknowledged before it was asked for".formatted(position, acknowledgedBefore));
+        }
+        claim(switch (answer.reason()) {
+            case SEAT_TAKEN -> new Claim(position, tagsOf(events, "seat:"), 0);
+            case FAN_LIMIT -> new Claim(position, tagsOf(events.subList(0, 1), "fan:"), rules.ticketsPerFan() - events.size());
+            case PROMO_USED_UP -> new Claim(position, tagsOf(events.subList(0, 1), "promo:"), rules.usesPerPromo() - events.size());
+        });
+    }
+
+    void claim(Claim claim) {
+        claims.add(claim);
+    }
+
+    /** At its fullest, the log must show exactly this many live tickets with the tag. */
+    public void expectFullest(String tag, long live) {
+        expectedFullest.put(tag, live);
     }
 
     /** An append that was sent and got no final answer. Its events must differ from all others. */
@@ -91,11 +128,27 @@ public final class Ledger {
         return highest.get();
     }
 
+    Collection<Claim> claims() {
+        return claims;
+    }
+
+    Map<String, Long> expectedFullest() {
+        return expectedFullest;
+    }
+
     List<Witness> witnesses() {
         return witnesses;
     }
 
     Violations violations() {
         return violations;
+    }
+
+private static List<String> tagsOf(List<Event> events, String prefix) {
+        List<String> tags = new ArrayList<>(events.size());
+        for (Event event : events) {
+            for (String tag : event.tags()) if (tag.startsWith(prefix)) tags.add(tag);
+        }
+        return List.copyOf(tags);
     }
 }

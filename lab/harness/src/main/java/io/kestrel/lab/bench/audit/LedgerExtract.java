@@ -15,6 +15,7 @@ import java.util.TreeMap;
 public record LedgerExtract(
         Map<Long, Integer> acknowledged,
         List<byte[]> doubts,
+List<Claim> claims,
         List<Witness.Summary> witnesses,
         List<String> violations) {
     public static LedgerExtract of(Ledger ledger) {
@@ -29,12 +30,14 @@ public record LedgerExtract(
                         .map(events -> ToWire.append(Append.of(events.toArray(Event[]::new)))
                                 .toByteArray())
                         .toList(),
-                ledger.witnesses().stream().map(Witness::summary).toList(),
+                List.copyOf(ledger.claims()),
+ledger.witnesses().stream().map(Witness::summary).toList(),
                 ledger.violations().list());
     }
 
     public void addTo(Ledger ledger) {
         acknowledged.forEach(ledger::enter);
+claims.forEach(ledger::claim);
         witnesses.forEach(summary -> ledger.witness(summary.tag()).adopt(summary));
         violations.forEach(ledger::wrongAnswer);
         try {

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 
 /**
  * Reads the log from every node once the load has stopped, and checks that each acknowledged append is at its position
- * with its content, that nothing else is there, that the rules hold at every prefix, and that subscribers saw exactly
- * the log.
+ * with its content, that nothing else is there, that the rules hold at every prefix, that every refusal was true, and
+ * that subscribers saw exactly the log.
  *
  * <p>Every copy is compared with the ledger, in slices that run in parallel. That makes the copies equal, so the checks
  * that need the whole log in order read only the first.
@@ -99,15 +99,16 @@ public final class LogAudit {
         for (Witness witness : ledger.witnesses()) {
             if (witness.tag() != null) byTag.put(witness.tag(), new Witness.Digest());
         }
-        read(copies.getFirst(), start, head, stored -> {
-            rules.accept(stored);
+        var balances = new BalanceCheck(ledger);
+read(copies.getFirst(), start, head, stored -> {
+rules.accept(stored);
+balances.accept(stored);
             long placed = Fingerprints.placed(stored);
             whole.add(placed);
             for (String tag : stored.event().tags()) {
                 Witness.Digest digest = byTag.get(tag);
-                if (digest != null) digest.add(placed);
-            }
-        });
+                if (digest != null) digest.add(placed); } });
+balances.finish(head);
     }
 
     /** Also checks that the positions have no gaps. */

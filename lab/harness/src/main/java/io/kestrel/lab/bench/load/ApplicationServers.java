@@ -46,7 +46,7 @@ public final class ApplicationServers implements AutoCloseable {
     ApplicationServers(List<KestrelClient> own, Rules rules, Meter meter, Ledger ledger) {
         for (KestrelClient client : own) {
             clients.add(client);
-            tills.add(new Till(new BoxOffice(client.async(), rules), meter, ledger));
+            tills.add(new Till(new BoxOffice(client.async(), rules), rules, meter, ledger));
             tillsByLoop
                     .computeIfAbsent(client.async().executor(), _ -> new ArrayList<>())
                     .add(tills.getLast());

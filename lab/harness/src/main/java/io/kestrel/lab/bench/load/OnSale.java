@@ -88,35 +88,23 @@ public final class OnSale implements AutoCloseable {
         bed.timeline().mark("warm");
     }
 
-    /**
-     * With a smaller hot show early on. A server that has been up for days has met a sold-out code before, but to a new JVM
-     * it is a reason to compile its hottest code again.
-     */
-    public void warmUpWithHotShow() {
-        Pacer.sleepUntil(startNanos + plan.warmUp().toNanos() / 4);
-        openHotShow(Math.min(plan.crowd(), plan.promoUses() * 2), Duration.ofSeconds(1));
-        warmUp();
-    }
-
     public Phase measure(Duration time) {
         return measure(() -> Pacer.sleep(time));
     }
 
     /** Half way, the crowd arrives within a second. */
     public Phase measureWithHotShow(Duration time) {
-        return measure(() -> {
-            long end = System.nanoTime() + time.toNanos();
+        Phase phase = meter.measureCosts(() -> { long end = System.nanoTime() + time.toNanos();
             Pacer.sleep(time.dividedBy(2));
             openHotShow(Duration.ofSeconds(1));
-            Pacer.sleepUntil(end);
-        });
+            Pacer.sleepUntil(end); });
+phases.add(phase);
+return phase;
     }
 
     /** The phase lasts as long as {@code course} runs. */
     public Phase measure(Runnable course) {
-        meter.endPhase();
-        course.run();
-        Phase phase = meter.endPhase();
+        Phase phase = meter.measure(course);
         phases.add(phase);
         return phase;
     }
@@ -126,10 +114,7 @@ public final class OnSale implements AutoCloseable {
      * once; the future completes when every buyer has had an answer or given up.
      */
     public CompletableFuture<Void> openHotShow(Duration window) {
-        return openHotShow(plan.crowd(), window);
-    }
-
-    private CompletableFuture<Void> openHotShow(int buyers, Duration window) {
+        int buyers = plan.crowd();
         bed.timeline().mark("hot show");
         String name = catalogue.id("hot" + hotShows++);
         var stadium = new Show(name, buyers * 6 / 5);
@@ -140,7 +125,8 @@ public final class OnSale implements AutoCloseable {
         };
         // A little ahead, so that the time it takes to schedule the buyers is not counted as their wait.
         long opening = System.nanoTime() + Duration.ofMillis(100).toNanos();
-        for (int i = 0; i < buyers; i++) {
+        meter.rush(opening, opening + window.plusSeconds(1).toNanos());
+for (int i = 0; i < buyers; i++) {
             long arrival = opening + random.nextLong(window.toNanos() + 1);
             shoppers.get(i % shoppers.size()).joinCrowd(arrival, stadium, name, onAnswer);
         }

@@ -1,5 +1,12 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.tickets.Booking;
+import io.kestrel.tickets.BoxOffice;
+import io.kestrel.tickets.Order;
+import io.kestrel.tickets.Refusal;
+import io.kestrel.tickets.Rules;
+import io.kestrel.tickets.TicketEvents;
+
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.measure.Meter;
@@ -24,26 +31,26 @@ public final class Till {
     private static final CompletableFuture<Receipt> NOT_SENT = CompletableFuture.completedFuture(Receipt.UNANSWERED);
 
     private final BoxOffice office;
+private final Rules rules;
     private final Meter meter;
     private final Ledger ledger;
 
-    public Till(BoxOffice office, Meter meter, Ledger ledger) {
-        this.office = office;
+    Till(BoxOffice office, Rules rules, Meter meter, Ledger ledger) {
+this.office = office;
+this.rules = rules;
         this.meter = meter;
         this.ledger = ledger;
     }
 
     /** An order with a code counts as the crowd's. */
     public CompletableFuture<Receipt> hold(Order order, long intendedNanos) {
-        Meter.Call call = meter.begin(intendedNanos, order.promo() != null);
-        if (call == null) return NOT_SENT;
-        return decided(office.hold(order), call, "hold", () -> TicketEvents.held(order));
+        Meter.Call call = meter.beginHold(intendedNanos, order.promo() != null); if (call == null) return NOT_SENT; return decided(() -> office.hold(order), call, "hold", () -> TicketEvents.held(order));
     }
 
     public CompletableFuture<Receipt> sell(Order order, long intendedNanos) {
         Meter.Call call = meter.begin(intendedNanos, order.promo() != null);
         if (call == null) return NOT_SENT;
-        return decided(office.sell(order), call, "sale", () -> TicketEvents.sold(order));
+        return decided(() -> office.sell(order), call, "sale", () -> TicketEvents.sold(order));
     }
 
     CompletableFuture<Receipt> release(Booking booking, long intendedNanos) {
@@ -55,7 +62,7 @@ public final class Till {
         return append(intendedNanos, "payment", () -> office.pay(booking), () -> TicketEvents.paid(booking.order()));
     }
 
-    CompletableFuture<Receipt> refund(Booking booking, long intendedNanos) {
+    public CompletableFuture<Receipt> refund(Booking booking, long intendedNanos) {
         return append(
                 intendedNanos, "refund", () -> office.refund(booking), () -> TicketEvents.refunded(booking.order()));
     }
@@ -69,14 +76,16 @@ public final class Till {
     }
 
     private CompletableFuture<Receipt> decided(
-            CompletableFuture<Outcome<Refusal>> decision, Meter.Call call, String kind, Supplier<List<Event>> events) {
-        return decision.handle((outcome, failure) -> switch (outcome) {
+            Supplier<CompletableFuture<Outcome<Refusal>>> decide, Meter.Call call, String kind, Supplier<List<Event>> events) {
+        long acknowledgedBefore = ledger.highestAcknowledged();
+return decide.get().handle((outcome, failure) -> switch (outcome) {
             case null -> unanswered(call, failure, events);
             case Outcome.Failed<Refusal> failed -> unanswered(call, failed.answer(), events);
             case Outcome.Accepted<Refusal> accepted ->
                 committed(call, kind, accepted.committed(), events.get(), accepted.conflicts());
             case Outcome.Declined<Refusal> declined -> {
-                call.declined(declined.conflicts());
+                ledger.refused(events.get(), declined, rules, acknowledgedBefore);
+call.declined(declined.conflicts());
                 yield Receipt.DECLINED;
             }
         });

@@ -28,7 +28,10 @@ public final class Meter {
     private final RecentWaits recentCrowd = new RecentWaits();
     private final RecentWaits recentLag = new RecentWaits();
     private final RecentWaits recentLateness = new RecentWaits();
-    private volatile Phase previous;
+    private record Rush(long fromNanos, long untilNanos) {}
+
+private volatile @Nullable Rush rush;
+private volatile Phase previous;
     private volatile Phase current;
 
     /** @param mostInFlight beyond this many open calls, new ones go unanswered rather than exhaust the memory */
@@ -55,6 +58,31 @@ public final class Meter {
         current = next;
         ended.end(next.startNanos);
         return ended;
+    }
+
+    /** A phase that lasts as long as {@code course} runs. */
+    public Phase measure(Runnable course) {
+        endPhase();
+        course.run();
+        return endPhase();
+    }
+
+    /** The same, and asks every process before and after how much it has allocated. None may be restarted meanwhile. */
+    public Phase measureCosts(Runnable course) {
+        Map<String, Double> before = processes.allocatedBytes();
+        long committedBefore = committed();
+        Phase phase = measure(course);
+        Map<String, Double> bytes = processes.allocatedBytes();
+        long appends = committed() - committedBefore;
+        bytes.keySet().retainAll(before.keySet());
+        bytes.replaceAll((name, after) -> (after - before.getOrDefault(name, 0.0)) / appends);
+        phase.allocatedBytesPerAppend = bytes;
+        return phase;
+    }
+
+    /** Other fans' holds that are meant to begin in this time are also timed as {@link Phase#bystandersInRush}. */
+    public void rush(long fromNanos, long untilNanos) {
+        rush = new Rush(fromNanos, untilNanos);
     }
 
     /** Waits for the calls of one phase, and counts those still open after {@code patience} as unanswered. */
@@ -86,7 +114,18 @@ public final class Meter {
 
     /** Null if too many calls are open. This one then counts as unanswered, and must not be made. */
     public @Nullable Call begin(long intendedNanos, boolean inCrowd) {
-        var call = new Call(phaseAt(intendedNanos), intendedNanos, inCrowd);
+        return begin(intendedNanos, inCrowd, false);
+    }
+
+    /** Like {@link #begin}, for a call that takes seats. */
+    public @Nullable Call beginHold(long intendedNanos, boolean inCrowd) {
+        Rush now = rush;
+        boolean inRush = now != null && intendedNanos - now.fromNanos >= 0 && intendedNanos - now.untilNanos <= 0;
+        return begin(intendedNanos, inCrowd, inRush && !inCrowd);
+    }
+
+    private @Nullable Call begin(long intendedNanos, boolean inCrowd, boolean besideCrowd) {
+        var call = new Call(phaseAt(intendedNanos), intendedNanos, inCrowd, besideCrowd);
         long lateNanos = System.nanoTime() - intendedNanos;
         call.phase.lateness.answered(lateNanos);
         recentLateness.add(lateNanos, 1);
@@ -112,11 +151,13 @@ public final class Meter {
         private final Phase phase;
         private final long intendedNanos;
         private final boolean inCrowd;
+private final boolean besideCrowd;
 
-        private Call(Phase phase, long intendedNanos, boolean inCrowd) {
+        private Call(Phase phase, long intendedNanos, boolean inCrowd, boolean besideCrowd) {
             this.phase = phase;
             this.intendedNanos = intendedNanos;
             this.inCrowd = inCrowd;
+this.besideCrowd = besideCrowd;
         }
 
         public void committed(String kind, int eventCount, int conflicts) {
@@ -149,6 +190,8 @@ public final class Meter {
                 phase.hotRefusals.neverAnswered(1);
             } else {
                 phase.bystanders.neverAnswered(1);
+phase.bystandersOverTime.neverAnswered(intendedNanos);
+if (besideCrowd) phase.bystandersInRush.neverAnswered(1);
             }
             boolean kept = failures.size() < REASONS_KEPT || failures.containsKey(reason);
             failures.computeIfAbsent(kept ? reason : "other reasons", first -> new LongAdder())
@@ -158,8 +201,11 @@ public final class Meter {
         }
 
         private void answered(Waits group, long nowNanos) {
-            group.answered(nowNanos - intendedNanos);
-            (inCrowd ? recentCrowd : recentBystanders).add(nowNanos - intendedNanos, 1);
+            long waitNanos = nowNanos - intendedNanos;
+group.answered(waitNanos);
+if (!inCrowd) phase.bystandersOverTime.answered(intendedNanos, waitNanos);
+if (besideCrowd) phase.bystandersInRush.answered(waitNanos);
+(inCrowd ? recentCrowd : recentBystanders).add(waitNanos, 1);
             end();
         }
 

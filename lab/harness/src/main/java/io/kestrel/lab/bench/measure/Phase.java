@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.measure;
 
+import java.util.Arrays;
+
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +14,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Phase {
     final long startNanos;
     final Waits bystanders = new Waits();
-    final Waits hotSales = new Waits();
+    final Waits bystandersInRush = new Waits();
+final WaitsOverTime bystandersOverTime;
+final Waits hotSales = new Waits();
     final Waits hotRefusals = new Waits();
     final Waits subscriberLag = new Waits();
     final Waits lateness = new Waits();
@@ -23,7 +27,9 @@ public final class Phase {
     final Map<String, LongAdder> commitsByKind = new ConcurrentHashMap<>();
     final Gaps gaps;
 
-    private final ProcessUse processes;
+    Map<String, Double> allocatedBytesPerAppend = Map.of();
+
+private final ProcessUse processes;
     private final Map<String, Double> cpuSecondsBefore;
     private final Map<Long, Long> threadNanosBefore = ProcessUse.threadNanos();
     private double busiestDriverThread;
@@ -36,6 +42,7 @@ public final class Phase {
         cpuSecondsBefore = processes.cpuSeconds();
         startNanos = System.nanoTime();
         gaps = new Gaps(startNanos);
+bystandersOverTime = new WaitsOverTime(startNanos);
     }
 
     public double seconds() {
@@ -45,6 +52,26 @@ public final class Phase {
     /** Every call that is not the crowd's. */
     public Waits bystanders() {
         return bystanders;
+    }
+
+    /** Other fans' holds that began during a {@link Meter#rush}. */
+    public Waits bystandersInRush() {
+        return bystandersInRush;
+    }
+
+    /** The median second's p99 of bystanders in the last fifth of the phase, over that in the first. */
+    public double drift() {
+        double[] seconds = bystandersOverTime.p99MsBySecond(startNanos, endNanos);
+        int fifth = seconds.length / 5;
+        if (fifth == 0) return Double.NaN;
+        return median(seconds, seconds.length - fifth, seconds.length) / median(seconds, 0, fifth);
+    }
+
+    /** For a phase that begins with a fault: how many seconds after commits resumed had a p99 over {@code limitMs}. */
+    public long slowSeconds(double limitMs) {
+        return Arrays.stream(bystandersOverTime.p99MsBySecond(gaps.resumedNanos(), endNanos))
+                .filter(p99 -> p99 > limitMs)
+                .count();
     }
 
     public Waits hotSales() {
@@ -106,6 +133,11 @@ public final class Phase {
         return cores;
     }
 
+    /** On the heap of each process that told. Empty unless the phase came from {@link Meter#measureCosts}. */
+    public Map<String, Double> allocatedBytesPerAppend() {
+        return allocatedBytesPerAppend;
+    }
+
     /** As a share of one core. Near 1, the run has measured the driver and not the store. */
     public double busiestDriverThread() {
         return busiestDriverThread;
@@ -119,5 +151,9 @@ public final class Phase {
             double share = (nanos - threadNanosBefore.getOrDefault(id, 0L)) / 1e9 / seconds();
             busiestDriverThread = Math.max(busiestDriverThread, share);
         });
+    }
+
+private static double median(double[] values, int from, int to) {
+        return Arrays.stream(values, from, to).sorted().toArray()[(to - from) / 2];
     }
 }

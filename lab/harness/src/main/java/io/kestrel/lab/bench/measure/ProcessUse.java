@@ -20,12 +20,27 @@ public final class ProcessUse {
     public static final String DRIVER = "driver";
 
     private final Supplier<Map<String, Long>> pids;
-    private final Map<Long, Double> secondsByPid = new HashMap<>();
+    private final Supplier<Map<String, Double>> allocatedByOthers;
+private final Map<Long, Double> secondsByPid = new HashMap<>();
     private final Map<String, Double> secondsByName = new TreeMap<>();
 
     /** Watches this process too, as {@link #DRIVER}. */
     public ProcessUse(Supplier<Map<String, Long>> pids) {
+        this(pids, Map::of);
+    }
+
+    /** @param allocatedByOthers asks the other processes how many bytes they have allocated so far */
+    public ProcessUse(Supplier<Map<String, Long>> pids, Supplier<Map<String, Double>> allocatedByOthers) {
         this.pids = pids;
+        this.allocatedByOthers = allocatedByOthers;
+    }
+
+    /** The bytes that each has allocated on its heap so far. Blocks while they are asked. */
+    Map<String, Double> allocatedBytes() {
+        Map<String, Double> bytes = new TreeMap<>(allocatedByOthers.get());
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        bytes.put(DRIVER, (double) threads.getTotalThreadAllocatedBytes());
+        return bytes;
     }
 
     /** The processor seconds that each has used so far. */

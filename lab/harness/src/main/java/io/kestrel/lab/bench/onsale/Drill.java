@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.onsale;
 
+import java.util.stream.Stream;
+
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -37,11 +39,13 @@ final class Drill {
         settledTerm = leaderTerm();
     }
 
-    /** Each phase holds the fault, the node's return, and the calm after it. */
+    /** Each phase holds one fault, the node's return, and the calm after it. */
     List<Phase> run(int times) {
         sale.warmUp();
         List<Phase> phases = new ArrayList<>();
-        for (int i = 0; i < times; i++) phases.add(sale.measure(this::round));
+        for (int i = 0; i < times; i++) {
+for (LocalNode victim : victims()) phases.add(sale.measure(() -> outage(victim)));
+}
         countElections();
         return phases;
     }
@@ -51,17 +55,14 @@ final class Drill {
         return electionsWithoutFault;
     }
 
-    private void round() {
+private List<LocalNode> victims() {
         LocalNode leader = cluster.leader();
         List<LocalNode> followers = cluster.allBut(leader);
-        switch (fault) {
-            case KILL, PAUSE, PARTITION, PLANNED -> outage(leader);
-            case FOLLOWER -> outage(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
-            case ROLLING -> {
-                followers.forEach(this::outage);
-                outage(leader);
-            }
-        }
+        return switch (fault) {
+            case KILL, PAUSE, PARTITION, PLANNED -> List.of(leader);
+            case FOLLOWER -> List.of(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
+            case ROLLING -> Stream.concat(followers.stream(), Stream.of(leader)).toList();
+        };
     }
 
     private void outage(LocalNode node) {

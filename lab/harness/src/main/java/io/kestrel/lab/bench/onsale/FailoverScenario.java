@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.onsale;
 
+import java.util.TreeMap;
+
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -28,7 +30,9 @@ public final class FailoverScenario implements Scenario {
     /** A round takes about 10 s. Stock and disk allow for slower ones. */
     private static final Duration ROUND = Duration.ofSeconds(15);
 
-    private final List<Fault> faults;
+    private static final double SLOW_MS = 100;
+
+private final List<Fault> faults;
     private final int times;
 
     public FailoverScenario(List<Fault> faults, int times) {
@@ -86,10 +90,11 @@ public final class FailoverScenario implements Scenario {
             double longest = worst(rounds, Phase::longestGapMs);
             report.target(Target.atMost("longest gap, " + fault.label() + " (ms)", longest, fault.longestGapMs));
         });
-        report.figure("unanswered", unanswered)
-                .figure(
-                        "committedPerSecond",
-                        all.stream().mapToLong(Phase::committed).sum() / seconds)
+        double committedPerSecond = all.stream().mapToLong(Phase::committed).sum() / seconds;
+Map<String, Double> cores = new TreeMap<>();
+for (Phase phase : all) phase.cores().forEach((name, used) -> cores.merge(name, used * phase.seconds() / seconds, Double::sum));
+double slowSeconds = worst(all, phase -> phase.slowSeconds(SLOW_MS));
+report.figure("unanswered", unanswered).figure("committedPerSecond", committedPerSecond).figure("coresPer100k", Figures.coresPer100k(cores, committedPerSecond))
                 .figure(
                         "attemptsPerSecond",
                         all.stream()
@@ -103,7 +108,7 @@ public final class FailoverScenario implements Scenario {
                                         .sum()
                                 / seconds)
                 .figure("longestGapMs", worstByFault(phases, Phase::longestGapMs))
-                .figure("gapsMs", gaps)
+                .figure("gapsMs", gaps).figure("slowSeconds", slowSeconds).figure("slowSecondsByFault", worstByFault(phases, phase -> phase.slowSeconds(SLOW_MS)))
                 .figure(
                         "p99Ms",
                         worstByFault(phases, phase -> phase.bystanders().p99Ms()))
@@ -114,7 +119,10 @@ public final class FailoverScenario implements Scenario {
                         "subscriberLagMaxMs",
                         worstByFault(phases, phase -> phase.subscriberLag().percentileMs(100)))
                 .figure("electionsWithoutFault", elections)
-                .target(Target.atMost("elections without a fault", (double) elections, 0))
+                .summary("longest gap, ms: " + Numbers.describe(worstByFault(phases, Phase::longestGapMs)))
+.summary("slow seconds: " + Numbers.describe(worstByFault(phases, phase -> phase.slowSeconds(SLOW_MS))))
+.target(Target.atMost("slow seconds after commits resume", slowSeconds, 1))
+.target(Target.atMost("elections without a fault", (double) elections, 0))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
     }
 

@@ -5,11 +5,11 @@ import java.util.Locale;
 /** What the failover scenario does to the cluster. Each is a member of {@code longestGapMs}. */
 public enum Fault {
     /** SIGKILL to the leader, which is then restarted. */
-    KILL(500),
+    KILL(300),
     /** SIGSTOP to the leader, then SIGCONT. */
-    PAUSE(1_000),
+    PAUSE(800),
     /** The leader runs on, but nothing reaches it or leaves it: not from its peers, and not from clients. */
-    PARTITION(1_000),
+    PARTITION(800),
     /** SIGTERM to the leader, which is then restarted. */
     PLANNED(100),
     /** SIGKILL to a follower, which is then restarted. */

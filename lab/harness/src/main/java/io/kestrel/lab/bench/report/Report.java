@@ -28,7 +28,8 @@ public final class Report {
     private final List<Curves> curves = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
-    private boolean audited;
+    private final List<String> summary = new ArrayList<>();
+private boolean audited;
 
     public Report(String scenario, long seed) {
         this.scenario = scenario;
@@ -57,6 +58,12 @@ public final class Report {
 
     public Report note(String note) {
         notes.add(note);
+        return this;
+    }
+
+    /** One of a few lines that end the text, for whoever sees only the end of a run's output. */
+    public Report summary(String line) {
+        summary.add(line);
         return this;
     }
 
@@ -106,6 +113,11 @@ public final class Report {
                     .formatted(target.verdict(), target.name(), Numbers.format(target.measured()), target.wanted()));
         }
         for (String note : notes) text.append("%nNote: %s".formatted(note));
+        if (auditPassed() && !summary.isEmpty()) {
+            long missed = targets.stream().filter(Target::missed).count();
+            text.append("%n%s%s, seed %s: audit ok, %s of %s targets missed%n".formatted(notes.isEmpty() ? "" : System.lineSeparator(), scenario, seed, missed, targets.size()));
+            for (String line : summary) text.append("  %s%n".formatted(line));
+        }
         return text.toString().stripTrailing();
     }
 

@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench.spread;
 
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.tickets.Refusal;
+
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.model.Append;
@@ -96,7 +99,10 @@ final class BareShop extends TestBedShop {
 
         private void decide(ReadResult facts) {
             if (facts.first().count() > 0 || facts.matches().get(1).count() >= Purchase.TICKETS_PER_FAN) {
-                call.declined(conflicts);
+Refusal reason = facts.first().count() > 0 ? Refusal.SEAT_TAKEN : Refusal.FAN_LIMIT;
+// Its read may lag, so the refusal need not be recent.
+bed.ledger().refused(TicketEvents.sold(order), new Outcome.Declined<>(reason, facts.head(), conflicts), Rules.STANDARD, 0);
+call.declined(conflicts);
                 return;
             }
             append(Append.of(TicketEvents.sold(order)).onlyIf(Clause.noneAfter(seat.or(fan), facts.head())), false);

@@ -50,9 +50,7 @@ final class Rush implements AutoCloseable {
     }
 
     Phase measure(Duration length) {
-        meter.endPhase();
-        Pacer.sleep(length);
-        return meter.endPhase();
+        return meter.measure(() -> Pacer.sleep(length));
     }
 
     List<Phase> measureSlices(Duration slice, long count) {

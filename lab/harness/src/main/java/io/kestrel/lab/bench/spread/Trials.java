@@ -111,12 +111,9 @@ final class Trials implements RateSearch.Trial {
         }
         Meter meter = shop.meter();
         Pacer.sleep(LEAD_IN);
-        meter.endPhase();
         // With a whole second's purchases waiting, begun or not, the trial is cut short and has failed.
-        Pacer.await(
-                () -> meter.inFlight() > rate + 100 || pacers.stream().anyMatch(pacer -> pacer.isLateBy(LONGEST_WAIT)),
-                length);
-        Phase phase = meter.endPhase();
+        Phase phase = meter.measureCosts(() -> Pacer.await( () -> meter.inFlight() > rate + 100 || pacers.stream().anyMatch(pacer -> pacer.isLateBy(LONGEST_WAIT)),
+                length));
         pacers.forEach(Pacer::close);
         meter.awaitIdle(PATIENCE);
         meter.awaitAnswers(phase, Duration.ZERO);

@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.storm;
 
+import io.kestrel.tickets.Booking;
+
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Outcome;
@@ -22,7 +24,9 @@ import java.util.function.Supplier;
 
 /** Buyers who each want a seat of their own with the same code, and all arrive at the same moment. */
 final class Crowd {
-    private final Manner manner;
+    private final String name;
+private final Returns returns;
+private final Manner manner;
     private final Rules rules;
     private final Ledger ledger;
     private final List<Order> orders = new ArrayList<>();
@@ -31,7 +35,9 @@ final class Crowd {
     private final Waits refusals = new Waits();
 
     /** @param name names the show, the code and the fans */
-    Crowd(String name, int buyers, Manner manner, long uses, Ledger ledger, Supplier<Data> data) {
+    Crowd(String name, int buyers, Manner manner, long uses, Returns returns, Ledger ledger, Supplier<Data> data) {
+this.name = name;
+this.returns = returns;
         this.manner = manner;
         this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses);
         this.ledger = ledger;
@@ -50,7 +56,10 @@ final class Crowd {
             admit(server, i, servers.size(), openingNanos, openingNanos + patience.toNanos());
         }
         tally.awaitEveryone();
-        if (tally.unanswered() == 0 && tally.sold() != Math.min(orders.size(), rules.usesPerPromo())) {
+        if (tally.unanswered() > 0) return;
+long uses = Math.min(orders.size(), rules.usesPerPromo());
+ledger.expectFullest("promo:" + name, uses);
+if (!returns.any() && tally.sold() != uses) {
             ledger.wrongAnswer("%s buyers were all answered, but bought %s of %s uses"
                     .formatted(orders.size(), tally.sold(), rules.usesPerPromo()));
         }
@@ -69,31 +78,34 @@ final class Crowd {
         if (buyer >= orders.size()) return;
         server.executor().execute(() -> {
             Order order = orders.get(buyer);
+long acknowledgedBefore = ledger.highestAcknowledged();
             var outcome = manner == Manner.NAIVE
                     ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
                     : new BoxOffice(
                                     server,
                                     rules,
-                                    manner == Manner.TOLERANT ? Checks.CONDITIONS : Checks.PLAIN_CONDITIONS)
+                                    manner == Manner.LIMIT ? Checks.CONDITIONS : Checks.PLAIN_CONDITIONS)
                             .sell(order);
             outcome.whenComplete((answer, failure) -> {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
-                else record(buyer, answer, System.nanoTime() - openingNanos);
+                else record(buyer, answer, System.nanoTime() - openingNanos, acknowledgedBefore);
                 tally.leave();
             });
             admit(server, buyer + stride, stride, openingNanos, deadlineNanos);
         });
     }
 
-    private void record(int buyer, Outcome<Refusal> outcome, long waitNanos) {
+    private void record(int buyer, Outcome<Refusal> outcome, long waitNanos, long acknowledgedBefore) {
         switch (outcome) {
             case Outcome.Accepted<Refusal> sale -> {
                 ledger.acknowledged(sale.committed(), TicketEvents.sold(orders.get(buyer)));
                 sales.answered(waitNanos);
+returns.sold(new Booking(orders.get(buyer), sale.committed().last()));
             }
             case Outcome.Declined<Refusal> no -> {
                 if (no.reason() != Refusal.PROMO_USED_UP) ledger.wrongAnswer("a new fan with a free seat got " + no);
-                refusals.answered(waitNanos);
+                ledger.refused(TicketEvents.sold(orders.get(buyer)), no, rules, acknowledgedBefore);
+refusals.answered(waitNanos);
             }
             case Outcome.Failed<Refusal> failed -> {
                 if (failed.answer() instanceof AppendResult.Unknown)

@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.storm;
 
+import io.kestrel.lab.bench.report.Numbers;
+
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
@@ -29,18 +31,19 @@ public final class StormScenario implements Scenario {
     private static final double BYSTANDER_RATE = 20_000;
     private static final Duration CALM = Duration.ofSeconds(5);
     private static final Duration PATIENCE = Duration.ofSeconds(40);
-    private static final int REHEARSALS = 3;
-    private static final Duration REHEARSAL_PATIENCE = Duration.ofSeconds(3);
 
-    private final Manner manner;
+private final Manner manner;
+private final int returnsPerSecond;
 
-    public StormScenario(Manner manner) {
-        this.manner = manner;
-    }
+/** @param returnsPerSecond uses of the code that come back, from the opening on; it is scaled */
+public StormScenario(Manner manner, int returnsPerSecond) {
+this.manner = manner;
+this.returnsPerSecond = returnsPerSecond;
+}
 
     @Override
     public String name() {
-        return manner == Manner.TOLERANT ? "storm" : "storm-plain";
+        return manner == Manner.LIMIT ? "storm" : "storm-plain";
     }
 
     @Override
@@ -60,30 +63,27 @@ public final class StormScenario implements Scenario {
             var random = new SplittableRandom(plan.seed());
             Supplier<Data> data = () -> payloads.next(random);
 
-            sale.warmUp();
-            // Smaller crowds on other codes, so that the figures are not those of the JIT compiler.
-            for (int i = 0; i < REHEARSALS; i++) {
-                new Crowd(
-                                bed.idPrefix() + "rehearsal" + i,
-                                plan.crowd() / 5,
-                                manner,
-                                plan.promoUses() / 5,
-                                bed.ledger(),
-                                data)
-                        .rush(servers, REHEARSAL_PATIENCE);
-                Pacer.sleep(plan.warmUp().dividedBy(20));
-            }
-            var crowd = new Crowd(bed.idPrefix() + "storm", plan.crowd(), manner, plan.promoUses(), bed.ledger(), data);
+var returns = new Returns(returnsPerSecond * options.scale());
+var crowd = new Crowd(bed.idPrefix() + "storm", plan.crowd(), manner, plan.promoUses(), returns, bed.ledger(), data);
+sale.warmUp();
             long termBefore = bed.status().term();
 
             Phase before =
                     sale.measure(Collections.min(List.of(CALM, plan.warmUp().plusMillis(500))));
             bed.timeline().mark("storm");
-            Phase during = sale.measure(() -> crowd.rush(servers, patience));
+            Phase during;
+Phase after;
+try (var pacer = new Pacer("bench-returns", random.split())) {
+long returnsEnd = System.nanoTime() + Returns.LENGTH.toNanos();
+returns.start(pacer, sale.servers());
+during = sale.measure(() -> crowd.rush(servers, patience));
+after = sale.measure(() -> Pacer.sleepUntil(returns.any() ? returnsEnd : System.nanoTime()));
+}
             sale.stop();
 
             run.report().figure("elections", bed.status().term() - termBefore).audited(sale.stopAndAudit());
-            report(run.report(), plan, crowd, before, during);
+            run.report().figure("unanswered", crowd.tally().unanswered() + before.unanswered() + during.unanswered() + after.unanswered()).figure("returned", returns.returned());
+report(run.report(), plan, crowd, before, during);
             Figures.noteFailures(run.report(), sale.meter());
         }
     }
@@ -95,8 +95,8 @@ public final class StormScenario implements Scenario {
         groups.put("bystanderBefore", before.bystanders());
         groups.put("bystander", during.bystanders());
 
-        report.figure("unanswered", tally.unanswered() + before.unanswered() + during.unanswered())
-                .figure("committedPerSecond", (during.committed() + tally.sold()) / during.seconds())
+        double committedPerSecond = (during.committed() + tally.sold()) / during.seconds();
+report.figure("committedPerSecond", committedPerSecond).figure("coresPer100k", Figures.coresPer100k(during.cores(), committedPerSecond))
                 .figure("allAnsweredSeconds", tally.allAnsweredSeconds())
                 .figure("sold", tally.sold())
                 .figure("attemptsPerSale", tally.attemptsPerSale())
@@ -105,17 +105,18 @@ public final class StormScenario implements Scenario {
                 .figure("bystanderSlowdown", slowdown)
                 .figure("cores", during.cores());
         Figures.addWaits(report, groups);
+report.summary("%s sold, %s attempts a sale, bystanders %s times as slow, all answered in %s s".formatted(tally.sold(), Numbers.format(tally.attemptsPerSale()), Numbers.format(slowdown), Numbers.format(tally.allAnsweredSeconds())));
 
         if (manner == Manner.NAIVE) {
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses() / 2.0))
                     .target(Target.atLeast(
                             "share of pairs served in the order of arrival", tally.servedInOrder(), 0.8));
         } else {
-            boolean tolerant = manner == Manner.TOLERANT;
+            boolean limit = manner == Manner.LIMIT;
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses()))
                     .target(Target.atMost(
-                            "seconds until all were answered", tally.allAnsweredSeconds(), tolerant ? 0.5 : 5))
-                    .target(Target.atMost("attempts a sale", tally.attemptsPerSale(), tolerant ? 1.1 : 3));
+                            "seconds until all were answered", tally.allAnsweredSeconds(), limit ? 0.25 : 5))
+                    .target(Target.atMost("attempts a sale", tally.attemptsPerSale(), limit ? 1.1 : 3));
         }
         report.target(Target.atMost("bystanders' p99 during, over before", slowdown, 2));
     }

@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench.audit;
 
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.tickets.Refusal;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.AppendResult;
@@ -212,6 +215,68 @@ class LogAuditTest {
         ledger.witness(null).saw(new Delivery(last.events.subList(0, 2), Position.of(START + 2)));
 
         assertFound("but the log ends at");
+    }
+
+    @Test
+    void refusalsThatWereTruePass() {
+        refuse(Order.of("dan", "opera", "2", "3"), Refusal.SEAT_TAKEN, 2, 2);
+        refuse(Order.of("ada", "opera", "3", "4", "5", "6", "7"), Refusal.FAN_LIMIT, 3, 0);
+        refuse(Order.of("dan", "opera", "1"), Refusal.SEAT_TAKEN, 6, 6);
+        ledger.expectFullest("fan:ada", 2);
+
+        assertThat(audit()).isEmpty();
+    }
+
+    @Test
+    void aSeatIsRefusedAfterItWasReleased() {
+        refuse(Order.of("dan", "opera", "2"), Refusal.SEAT_TAKEN, 5, 0);
+
+        assertFound("where there was room");
+    }
+
+    @Test
+    void aFanIsRefusedOneTicketEarly() {
+        refuse(Order.of("ada", "opera", "3", "4", "5", "6"), Refusal.FAN_LIMIT, 3, 0);
+
+        assertFound("where there was room");
+    }
+
+    @Test
+    void aCodeIsRefusedWithAUseLeft() {
+        commit(TicketEvents.sold(Order.of("dan", "opera", "3").withPromo("early")));
+        refuse(Order.of("eve", "opera", "4").withPromo("early"), Refusal.PROMO_USED_UP, 7, 0);
+
+        assertFound("where there was room");
+    }
+
+    @Test
+    void aRefusalWasTrueOnlyBeforeThePurchaseBegan() {
+        refuse(Order.of("dan", "opera", "2"), Refusal.SEAT_TAKEN, 2, 5);
+
+        assertFound("was acknowledged before it was asked for");
+    }
+
+    @Test
+    void aRefusalRestsOnEventsThatNeverCommitted() {
+        refuse(Order.of("dan", "opera", "1"), Refusal.SEAT_TAKEN, 7, 0);
+
+        assertFound("a refusal rests on position");
+    }
+
+    @Test
+    void aCodeIsNeverUsedUp() {
+        Order order = Order.of("dan", "opera", "3").withPromo("early");
+        commit(TicketEvents.sold(order));
+        commit(TicketEvents.refunded(order));
+        commit(TicketEvents.sold(Order.of("eve", "opera", "4").withPromo("early")));
+        ledger.expectFullest("promo:early", 2);
+
+        assertFound("had 1 live at the fullest");
+    }
+
+    private void refuse(Order order, Refusal reason, long asOf, long acknowledgedBefore) {
+        var answer = new Outcome.Declined<>(reason, Position.of(START + asOf), 0);
+        ledger.refused(TicketEvents.held(order), answer, RULES, START + acknowledgedBefore);
     }
 
     private void assertFound(String violation) {

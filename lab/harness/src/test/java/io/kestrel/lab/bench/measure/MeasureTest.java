@@ -92,7 +92,31 @@ class MeasureTest {
     }
 
     @Test
-    void aDeliveryAfterThePhaseHasEndedStillCountsForIt() {
+    void aSlowSecondShowsInItsOwnP99() {
+        var waits = new WaitsOverTime(0);
+        for (long at = 0; at < 4_000; at++) waits.answered(at * MILLI, at >= 1_500 && at < 1_515 ? 200 * MILLI : 2 * MILLI);
+        for (int i = 0; i < 20; i++) waits.neverAnswered(3_999 * MILLI);
+
+        double[] seconds = waits.p99MsBySecond(0, 4_000 * MILLI);
+        assertThat(seconds[0]).isBetween(2.0, 2.1);
+        assertThat(seconds[1]).isBetween(200.0, 210.0);
+        assertThat(seconds[3]).isInfinite();
+        assertThat(waits.p99MsBySecond(1_520 * MILLI, 3_500 * MILLI)).containsExactly(seconds[0], seconds[0]);
+    }
+
+    @Test
+    void onlyOtherFansHoldsDuringTheRushAreBystandersInIt() {
+        long now = System.nanoTime();
+        meter.rush(now, now + 10 * MILLI);
+        Objects.requireNonNull(meter.beginHold(now, false)).declined(0);
+        Objects.requireNonNull(meter.beginHold(now, true)).declined(0);
+        Objects.requireNonNull(meter.beginHold(now + 11 * MILLI, false)).declined(0);
+        begin(now, false).committed("release", 1, 0);
+
+        assertThat(meter.endPhase().bystandersInRush().count()).isEqualTo(1);
+    }
+
+    @Test void aDeliveryAfterThePhaseHasEndedStillCountsForIt() {
         Phase phase = meter.endPhase();
         meter.delivered(3_600_000 * MILLI, 5);
 

@@ -1,0 +1,51 @@
+package io.kestrel.lab.bench.storm;
+
+import io.kestrel.lab.bench.load.ApplicationServers;
+import io.kestrel.tickets.Booking;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import io.kestrel.lab.bench.measure.Pacer;
+import java.util.Queue;
+
+/** Buyers of a crowd who give their use of the code back, earliest first, as when their cards are declined. */
+final class Returns {
+    static final Duration LENGTH = Duration.ofSeconds(6);
+
+    private final Queue<Booking> sales = new ConcurrentLinkedQueue<>();
+    private final LongAdder returned = new LongAdder();
+    private final double perSecond;
+
+    /** Returns that fell due while there was no sale to give back. They are made up for. Only the pacer uses it. */
+    private int owed;
+
+    Returns(double perSecond) {
+        this.perSecond = perSecond;
+    }
+
+    void sold(Booking sale) {
+        if (perSecond > 0) sales.add(sale);
+    }
+
+    /** From now on, for {@link #LENGTH}. */
+    void start(Pacer pacer, ApplicationServers servers) {
+        if (perSecond == 0) return;
+        long endNanos = System.nanoTime() + LENGTH.toNanos();
+        pacer.repeat(_ -> perSecond, intended -> {
+            if (intended - endNanos > 0) return;
+            for (owed++; owed > 0 && !sales.isEmpty(); owed--) {
+                servers.any(pacer.random()).refund(sales.remove(), intended).thenAccept(receipt -> {
+                    if (receipt.committedAt() != null) returned.increment();
+                });
+            }
+        });
+    }
+
+    boolean any() {
+        return perSecond > 0;
+    }
+
+    long returned() {
+        return returned.sum();
+    }
+}
