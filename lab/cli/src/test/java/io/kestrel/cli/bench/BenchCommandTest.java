@@ -30,8 +30,12 @@ class BenchCommandTest {
     void onSaleRunsTheFloorTheCrowdAndTheAudit() throws IOException {
         JsonNode result = bench("onsale --scale 0.002 --warm-up 3 --seconds 4");
 
-        assertThat(result.get("p99Ms").fieldNames()).toIterable().containsExactly("hotSale", "hotRefusal", "bystander", "bystanderInRush");
-assertThat(result.get("allocatedBytesPerAppend")).hasSize(5).allSatisfy(bytes -> assertThat(bytes.asDouble()).isPositive());
+        assertThat(result.get("p99Ms").fieldNames())
+                .toIterable()
+                .containsExactly("hotSale", "hotRefusal", "bystander", "bystanderInRush");
+        assertThat(result.get("allocatedBytesPerAppend"))
+                .hasSize(5)
+                .allSatisfy(bytes -> assertThat(bytes.asDouble()).isPositive());
         assertThat(result.get("hotSold").asInt())
                 .as("the code's uses at this scale")
                 .isEqualTo(20);
@@ -77,7 +81,7 @@ assertThat(result.get("allocatedBytesPerAppend")).hasSize(5).allSatisfy(bytes ->
         assertThat(result.get("longestGapMs").get("pause").asDouble())
                 .as("no election can begin sooner than this")
                 .isGreaterThan(100);
-assertThat(result.get("slowSeconds").isNumber()).isTrue();
+        assertThat(result.get("slowSeconds").isNumber()).isTrue();
     }
 
     @Test
@@ -113,14 +117,16 @@ assertThat(result.get("slowSeconds").isNumber()).isTrue();
     }
 
     @Test
-void usesThatComeBackAreCounted() throws IOException {
-JsonNode result = bench("storm --returns 2000 --scale 0.002 --nodes 1 --warm-up 1");
+    void usesThatComeBackAreCounted() throws IOException {
+        JsonNode result = bench("storm --returns 2000 --scale 0.002 --nodes 1 --warm-up 1");
 
-assertThat(result.get("returned").asInt()).isPositive();
-assertThat(result.get("sold").asInt()).isBetween(20, 20 + result.get("returned").asInt());
-}
+        assertThat(result.get("returned").asInt()).isPositive();
+        assertThat(result.get("sold").asInt())
+                .isBetween(20, 20 + result.get("returned").asInt());
+    }
 
-@Test void aFleetHealsToOneHashAfterItsFaults() throws IOException {
+    @Test
+    void aFleetHealsToOneHashAfterItsFaults() throws IOException {
         JsonNode result = bench("fleet --nodes 12 --scale 0.05 --warm-up 1 --seconds 2");
 
         assertThat(List.of("slowdown", "replicaLagP99Ms", "killed", "cutOff"))

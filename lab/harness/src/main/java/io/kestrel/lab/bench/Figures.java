@@ -11,9 +11,9 @@ import java.util.Map;
 /** The figures that the scenarios share, under the same names in each. */
 public final class Figures {
     /** The nodes and the clients together. */
-public static final String ALL = "all";
+    public static final String ALL = "all";
 
-private Figures() {}
+    private Figures() {}
 
     /** Rates, the mix, the processor's use, and how well the driver kept up. */
     public static void addLoad(Report report, Phase phase) {
@@ -26,10 +26,11 @@ private Figures() {}
                 .figure("seconds", phase.seconds())
                 .figure("cores", phase.cores())
                 .figure("coresPer100k", coresPer100k(phase.cores(), phase.committedPerSecond()))
-.figure("cpuMicrosPerAppend", cpuMicrosPerAppend(phase))
+                .figure("cpuMicrosPerAppend", cpuMicrosPerAppend(phase))
                 .figure("driverBusiestThread", phase.busiestDriverThread())
                 .figure("driverLateP99Ms", phase.lateness().p99Ms());
-        if (!phase.allocatedBytesPerAppend().isEmpty()) report.figure("allocatedBytesPerAppend", allocatedBytesPerAppend(phase));
+        if (!phase.allocatedBytesPerAppend().isEmpty())
+            report.figure("allocatedBytesPerAppend", allocatedBytesPerAppend(phase));
     }
 
     /** Like the next two, this has a member for each process, and {@link #ALL}. */
@@ -70,7 +71,9 @@ private Figures() {}
 
     private static Map<String, Double> withSum(Map<String, Double> byProcess, double factor) {
         Map<String, Double> values = new LinkedHashMap<>(byProcess);
-        values.put(ALL, byProcess.values().stream().mapToDouble(Double::doubleValue).sum());
+        values.put(
+                ALL,
+                byProcess.values().stream().mapToDouble(Double::doubleValue).sum());
         values.replaceAll((_, value) -> value * factor);
         return values;
     }

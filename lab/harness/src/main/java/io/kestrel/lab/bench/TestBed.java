@@ -1,8 +1,5 @@
 package io.kestrel.lab.bench;
 
-import java.util.HashMap;
-import io.kestrel.lab.cluster.NodeHttp;
-
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
@@ -18,11 +15,13 @@ import io.kestrel.lab.cluster.ClusterOptions;
 import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.cluster.LocalCluster;
 import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.cluster.NodeHttp;
 import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.tickets.Rules;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -218,10 +217,12 @@ public final class TestBed implements AutoCloseable {
 
     private Map<String, Double> allocatedBytes() {
         Map<String, NodeHttp> nodes = new HashMap<>();
-        if (cluster == null) status().members().forEach(member -> nodes.put(member.id(), new NodeHttp(member.httpAddress())));
+        if (cluster == null)
+            status().members().forEach(member -> nodes.put(member.id(), new NodeHttp(member.httpAddress())));
         else cluster.nodes().forEach(node -> nodes.put(node.id(), node.http()));
         Map<String, Double> bytes = new HashMap<>();
-        nodes.forEach((id, http) -> http.metric("kestrel_allocated_bytes_total").ifPresent(total -> bytes.put(id, total)));
+        nodes.forEach(
+                (id, http) -> http.metric("kestrel_allocated_bytes_total").ifPresent(total -> bytes.put(id, total)));
         return bytes;
     }
 

@@ -1,7 +1,5 @@
 package io.kestrel.lab.cluster;
 
-import java.util.OptionalDouble;
-
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +77,9 @@ public final class NodeHttp {
     /** One of the node's Prometheus samples, by its name and labels. Empty if the node does not tell. */
     public OptionalDouble metric(String sample) {
         try {
-            return send(request("/metrics").timeout(STATUS_TIMEOUT)).body().lines()
+            return send(request("/metrics").timeout(STATUS_TIMEOUT))
+                    .body()
+                    .lines()
                     .filter(line -> line.startsWith(sample + " "))
                     .mapToDouble(line -> Double.parseDouble(line.substring(sample.length())))
                     .findFirst();

@@ -1,9 +1,5 @@
 package io.kestrel.cli.bench;
 
-import io.kestrel.lab.bench.peers.Etcd;
-import io.kestrel.lab.bench.peers.Postgres;
-import io.kestrel.lab.bench.peers.UmaDb;
-
 import io.kestrel.cli.CommandFailure;
 import io.kestrel.lab.bench.fleet.FleetScenario;
 import io.kestrel.lab.bench.fleet.Host;
@@ -12,6 +8,9 @@ import io.kestrel.lab.bench.onsale.FailoverScenario;
 import io.kestrel.lab.bench.onsale.Fault;
 import io.kestrel.lab.bench.onsale.OnSaleScenario;
 import io.kestrel.lab.bench.peers.*;
+import io.kestrel.lab.bench.peers.Etcd;
+import io.kestrel.lab.bench.peers.Postgres;
+import io.kestrel.lab.bench.peers.UmaDb;
 import io.kestrel.lab.bench.scale.Absence;
 import io.kestrel.lab.bench.scale.CatchUpScenario;
 import io.kestrel.lab.bench.scale.HistoryScenario;
@@ -51,7 +50,6 @@ public final class BenchCommand {
     int onsale(
             @Mixin BenchRunner runner,
             @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
-            
             @Option(
                             names = "--data-bytes",
                             paramLabel = "N",
@@ -89,10 +87,16 @@ public final class BenchCommand {
     }
 
     @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")
-    int storm(@Mixin BenchRunner runner,
-@Option(names = "--returns", paramLabel = "N", defaultValue = "0", description = "So many uses come back each second, for 6 s.") int returns) {
-if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
-return runner.run(new StormScenario(Manner.LIMIT, returns));
+    int storm(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--returns",
+                            paramLabel = "N",
+                            defaultValue = "0",
+                            description = "So many uses come back each second, for 6 s.")
+                    int returns) {
+        if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
+        return runner.run(new StormScenario(Manner.LIMIT, returns));
     }
 
     @Command(name = "storm-plain", description = "The same crowd with plain DCB conditions only.")

@@ -1,7 +1,7 @@
 package io.kestrel.gateway.metrics;
 
-import io.kestrel.gateway.call.AdmissionControl;
 import com.sun.management.ThreadMXBean;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.Administration;

@@ -1,15 +1,15 @@
 package io.kestrel.lab.bench.audit;
 
+import io.kestrel.model.StoredEvent;
+import io.kestrel.tickets.TicketEvents;
 import java.util.ArrayDeque;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import io.kestrel.model.StoredEvent;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.kestrel.tickets.TicketEvents;
 
 /** Follows the live tickets of the tags that refusals name, and finds the refusals that were not true. */
 final class BalanceCheck {
@@ -52,10 +52,12 @@ final class BalanceCheck {
 
     void finish(long head) {
         judgeThrough(head);
-        for (Claim claim : claims) violations.add("a refusal rests on position " + claim.position() + ", but the log ends at " + head);
+        for (Claim claim : claims)
+            violations.add("a refusal rests on position " + claim.position() + ", but the log ends at " + head);
         expectedFullest.forEach((tag, expected) -> {
             long fullest = balanceOf(tag).fullest;
-            if (fullest != expected) violations.add("%s had %s live at the fullest, not %s".formatted(tag, fullest, expected));
+            if (fullest != expected)
+                violations.add("%s had %s live at the fullest, not %s".formatted(tag, fullest, expected));
         });
     }
 
@@ -63,7 +65,8 @@ final class BalanceCheck {
         while (!claims.isEmpty() && claims.element().position() <= position) {
             Claim claim = claims.remove();
             if (claim.tags().stream().allMatch(tag -> balanceOf(tag).live <= claim.room())) {
-                violations.add("a buyer was refused for %s at position %s, where there was room".formatted(claim.tags(), claim.position()));
+                violations.add("a buyer was refused for %s at position %s, where there was room"
+                        .formatted(claim.tags(), claim.position()));
             }
         }
     }

@@ -1,23 +1,21 @@
 package io.kestrel.lab.bench.audit;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.kestrel.client.decision.Outcome;
-import java.util.Queue;
-import io.kestrel.tickets.Refusal;
-import io.kestrel.tickets.Rules;
-
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
+import io.kestrel.tickets.Refusal;
+import io.kestrel.tickets.Rules;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the load was told: each acknowledged event by its position, at four bytes an event. Thread-safe. */
@@ -34,8 +32,8 @@ public final class Ledger {
     private final Map<Event, Doubt> doubts = new ConcurrentHashMap<>();
     private final List<Witness> witnesses = new CopyOnWriteArrayList<>();
     private final Queue<Claim> claims = new ConcurrentLinkedQueue<>();
-private final Map<String, Long> expectedFullest = new ConcurrentHashMap<>();
-private final AtomicLong highest;
+    private final Map<String, Long> expectedFullest = new ConcurrentHashMap<>();
+    private final AtomicLong highest;
     private final Violations violations = new Violations();
 
     /** @param start the head before the run; whatever follows it must be accounted for here */
@@ -75,13 +73,19 @@ private final AtomicLong highest;
     public void refused(List<Event> events, Outcome.Declined<Refusal> answer, Rules rules, long acknowledgedBefore) {
         long position = answer.head().value();
         if (position < acknowledgedBefore) {
-            violations.add("a refusal rests on position %s, but %s was acknowledged before it was asked for".formatted(position, acknowledgedBefore));
+            violations.add("a refusal rests on position %s, but %s was acknowledged before it was asked for"
+                    .formatted(position, acknowledgedBefore));
         }
-        claim(switch (answer.reason()) {
-            case SEAT_TAKEN -> new Claim(position, tagsOf(events, "seat:"), 0);
-            case FAN_LIMIT -> new Claim(position, tagsOf(events.subList(0, 1), "fan:"), rules.ticketsPerFan() - events.size());
-            case PROMO_USED_UP -> new Claim(position, tagsOf(events.subList(0, 1), "promo:"), rules.usesPerPromo() - events.size());
-        });
+        claim(
+                switch (answer.reason()) {
+                    case SEAT_TAKEN -> new Claim(position, tagsOf(events, "seat:"), 0);
+                    case FAN_LIMIT ->
+                        new Claim(
+                                position, tagsOf(events.subList(0, 1), "fan:"), rules.ticketsPerFan() - events.size());
+                    case PROMO_USED_UP ->
+                        new Claim(
+                                position, tagsOf(events.subList(0, 1), "promo:"), rules.usesPerPromo() - events.size());
+                });
     }
 
     void claim(Claim claim) {
@@ -144,7 +148,7 @@ private final AtomicLong highest;
         return violations;
     }
 
-private static List<String> tagsOf(List<Event> events, String prefix) {
+    private static List<String> tagsOf(List<Event> events, String prefix) {
         List<String> tags = new ArrayList<>(events.size());
         for (Event event : events) {
             for (String tag : event.tags()) if (tag.startsWith(prefix)) tags.add(tag);

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 public record LedgerExtract(
         Map<Long, Integer> acknowledged,
         List<byte[]> doubts,
-List<Claim> claims,
+        List<Claim> claims,
         List<Witness.Summary> witnesses,
         List<String> violations) {
     public static LedgerExtract of(Ledger ledger) {
@@ -31,13 +31,13 @@ List<Claim> claims,
                                 .toByteArray())
                         .toList(),
                 List.copyOf(ledger.claims()),
-ledger.witnesses().stream().map(Witness::summary).toList(),
+                ledger.witnesses().stream().map(Witness::summary).toList(),
                 ledger.violations().list());
     }
 
     public void addTo(Ledger ledger) {
         acknowledged.forEach(ledger::enter);
-claims.forEach(ledger::claim);
+        claims.forEach(ledger::claim);
         witnesses.forEach(summary -> ledger.witness(summary.tag()).adopt(summary));
         violations.forEach(ledger::wrongAnswer);
         try {

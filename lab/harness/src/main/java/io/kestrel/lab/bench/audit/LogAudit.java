@@ -100,15 +100,17 @@ public final class LogAudit {
             if (witness.tag() != null) byTag.put(witness.tag(), new Witness.Digest());
         }
         var balances = new BalanceCheck(ledger);
-read(copies.getFirst(), start, head, stored -> {
-rules.accept(stored);
-balances.accept(stored);
+        read(copies.getFirst(), start, head, stored -> {
+            rules.accept(stored);
+            balances.accept(stored);
             long placed = Fingerprints.placed(stored);
             whole.add(placed);
             for (String tag : stored.event().tags()) {
                 Witness.Digest digest = byTag.get(tag);
-                if (digest != null) digest.add(placed); } });
-balances.finish(head);
+                if (digest != null) digest.add(placed);
+            }
+        });
+        balances.finish(head);
     }
 
     /** Also checks that the positions have no gaps. */

@@ -94,12 +94,14 @@ public final class OnSale implements AutoCloseable {
 
     /** Half way, the crowd arrives within a second. */
     public Phase measureWithHotShow(Duration time) {
-        Phase phase = meter.measureCosts(() -> { long end = System.nanoTime() + time.toNanos();
+        Phase phase = meter.measureCosts(() -> {
+            long end = System.nanoTime() + time.toNanos();
             Pacer.sleep(time.dividedBy(2));
             openHotShow(Duration.ofSeconds(1));
-            Pacer.sleepUntil(end); });
-phases.add(phase);
-return phase;
+            Pacer.sleepUntil(end);
+        });
+        phases.add(phase);
+        return phase;
     }
 
     /** The phase lasts as long as {@code course} runs. */
@@ -126,7 +128,7 @@ return phase;
         // A little ahead, so that the time it takes to schedule the buyers is not counted as their wait.
         long opening = System.nanoTime() + Duration.ofMillis(100).toNanos();
         meter.rush(opening, opening + window.plusSeconds(1).toNanos());
-for (int i = 0; i < buyers; i++) {
+        for (int i = 0; i < buyers; i++) {
             long arrival = opening + random.nextLong(window.toNanos() + 1);
             shoppers.get(i % shoppers.size()).joinCrowd(arrival, stadium, name, onAnswer);
         }

@@ -1,12 +1,5 @@
 package io.kestrel.lab.bench.load;
 
-import io.kestrel.tickets.Booking;
-import io.kestrel.tickets.BoxOffice;
-import io.kestrel.tickets.Order;
-import io.kestrel.tickets.Refusal;
-import io.kestrel.tickets.Rules;
-import io.kestrel.tickets.TicketEvents;
-
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.measure.Meter;
@@ -15,6 +8,12 @@ import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.tickets.*;
+import io.kestrel.tickets.Booking;
+import io.kestrel.tickets.BoxOffice;
+import io.kestrel.tickets.Order;
+import io.kestrel.tickets.Refusal;
+import io.kestrel.tickets.Rules;
+import io.kestrel.tickets.TicketEvents;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,20 +30,22 @@ public final class Till {
     private static final CompletableFuture<Receipt> NOT_SENT = CompletableFuture.completedFuture(Receipt.UNANSWERED);
 
     private final BoxOffice office;
-private final Rules rules;
+    private final Rules rules;
     private final Meter meter;
     private final Ledger ledger;
 
     Till(BoxOffice office, Rules rules, Meter meter, Ledger ledger) {
-this.office = office;
-this.rules = rules;
+        this.office = office;
+        this.rules = rules;
         this.meter = meter;
         this.ledger = ledger;
     }
 
     /** An order with a code counts as the crowd's. */
     public CompletableFuture<Receipt> hold(Order order, long intendedNanos) {
-        Meter.Call call = meter.beginHold(intendedNanos, order.promo() != null); if (call == null) return NOT_SENT; return decided(() -> office.hold(order), call, "hold", () -> TicketEvents.held(order));
+        Meter.Call call = meter.beginHold(intendedNanos, order.promo() != null);
+        if (call == null) return NOT_SENT;
+        return decided(() -> office.hold(order), call, "hold", () -> TicketEvents.held(order));
     }
 
     public CompletableFuture<Receipt> sell(Order order, long intendedNanos) {
@@ -76,16 +77,19 @@ this.rules = rules;
     }
 
     private CompletableFuture<Receipt> decided(
-            Supplier<CompletableFuture<Outcome<Refusal>>> decide, Meter.Call call, String kind, Supplier<List<Event>> events) {
+            Supplier<CompletableFuture<Outcome<Refusal>>> decide,
+            Meter.Call call,
+            String kind,
+            Supplier<List<Event>> events) {
         long acknowledgedBefore = ledger.highestAcknowledged();
-return decide.get().handle((outcome, failure) -> switch (outcome) {
+        return decide.get().handle((outcome, failure) -> switch (outcome) {
             case null -> unanswered(call, failure, events);
             case Outcome.Failed<Refusal> failed -> unanswered(call, failed.answer(), events);
             case Outcome.Accepted<Refusal> accepted ->
                 committed(call, kind, accepted.committed(), events.get(), accepted.conflicts());
             case Outcome.Declined<Refusal> declined -> {
                 ledger.refused(events.get(), declined, rules, acknowledgedBefore);
-call.declined(declined.conflicts());
+                call.declined(declined.conflicts());
                 yield Receipt.DECLINED;
             }
         });

@@ -17,15 +17,16 @@ public final class Gaps {
 
     public Gaps(long startNanos) {
         this.startNanos = startNanos;
-resumedNanos = new AtomicLong(startNanos);
-lastNanos = new AtomicLong(startNanos);
+        resumedNanos = new AtomicLong(startNanos);
+        lastNanos = new AtomicLong(startNanos);
     }
 
     public void committed(long nowNanos) {
         long last = lastNanos.get();
         if (nowNanos - last < RESOLUTION_NANOS || !lastNanos.compareAndSet(last, nowNanos)) return;
         longestNanos.accumulateAndGet(nowNanos - last, Math::max);
-        if (nowNanos - last > PAUSE_NANOS && last - startNanos < AT_START_NANOS) resumedNanos.compareAndSet(startNanos, nowNanos);
+        if (nowNanos - last > PAUSE_NANOS && last - startNanos < AT_START_NANOS)
+            resumedNanos.compareAndSet(startNanos, nowNanos);
     }
 
     /** The end of the pause that a fault at the start has caused, or the start itself if commits went on. */

@@ -28,10 +28,11 @@ public final class Meter {
     private final RecentWaits recentCrowd = new RecentWaits();
     private final RecentWaits recentLag = new RecentWaits();
     private final RecentWaits recentLateness = new RecentWaits();
+
     private record Rush(long fromNanos, long untilNanos) {}
 
-private volatile @Nullable Rush rush;
-private volatile Phase previous;
+    private volatile @Nullable Rush rush;
+    private volatile Phase previous;
     private volatile Phase current;
 
     /** @param mostInFlight beyond this many open calls, new ones go unanswered rather than exhaust the memory */
@@ -151,13 +152,13 @@ private volatile Phase previous;
         private final Phase phase;
         private final long intendedNanos;
         private final boolean inCrowd;
-private final boolean besideCrowd;
+        private final boolean besideCrowd;
 
         private Call(Phase phase, long intendedNanos, boolean inCrowd, boolean besideCrowd) {
             this.phase = phase;
             this.intendedNanos = intendedNanos;
             this.inCrowd = inCrowd;
-this.besideCrowd = besideCrowd;
+            this.besideCrowd = besideCrowd;
         }
 
         public void committed(String kind, int eventCount, int conflicts) {
@@ -190,8 +191,8 @@ this.besideCrowd = besideCrowd;
                 phase.hotRefusals.neverAnswered(1);
             } else {
                 phase.bystanders.neverAnswered(1);
-phase.bystandersOverTime.neverAnswered(intendedNanos);
-if (besideCrowd) phase.bystandersInRush.neverAnswered(1);
+                phase.bystandersOverTime.neverAnswered(intendedNanos);
+                if (besideCrowd) phase.bystandersInRush.neverAnswered(1);
             }
             boolean kept = failures.size() < REASONS_KEPT || failures.containsKey(reason);
             failures.computeIfAbsent(kept ? reason : "other reasons", first -> new LongAdder())
@@ -202,10 +203,10 @@ if (besideCrowd) phase.bystandersInRush.neverAnswered(1);
 
         private void answered(Waits group, long nowNanos) {
             long waitNanos = nowNanos - intendedNanos;
-group.answered(waitNanos);
-if (!inCrowd) phase.bystandersOverTime.answered(intendedNanos, waitNanos);
-if (besideCrowd) phase.bystandersInRush.answered(waitNanos);
-(inCrowd ? recentCrowd : recentBystanders).add(waitNanos, 1);
+            group.answered(waitNanos);
+            if (!inCrowd) phase.bystandersOverTime.answered(intendedNanos, waitNanos);
+            if (besideCrowd) phase.bystandersInRush.answered(waitNanos);
+            (inCrowd ? recentCrowd : recentBystanders).add(waitNanos, 1);
             end();
         }
 

@@ -1,7 +1,6 @@
 package io.kestrel.lab.bench.measure;
 
 import java.util.Arrays;
-
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,8 +14,8 @@ public final class Phase {
     final long startNanos;
     final Waits bystanders = new Waits();
     final Waits bystandersInRush = new Waits();
-final WaitsOverTime bystandersOverTime;
-final Waits hotSales = new Waits();
+    final WaitsOverTime bystandersOverTime;
+    final Waits hotSales = new Waits();
     final Waits hotRefusals = new Waits();
     final Waits subscriberLag = new Waits();
     final Waits lateness = new Waits();
@@ -29,7 +28,7 @@ final Waits hotSales = new Waits();
 
     Map<String, Double> allocatedBytesPerAppend = Map.of();
 
-private final ProcessUse processes;
+    private final ProcessUse processes;
     private final Map<String, Double> cpuSecondsBefore;
     private final Map<Long, Long> threadNanosBefore = ProcessUse.threadNanos();
     private double busiestDriverThread;
@@ -42,7 +41,7 @@ private final ProcessUse processes;
         cpuSecondsBefore = processes.cpuSeconds();
         startNanos = System.nanoTime();
         gaps = new Gaps(startNanos);
-bystandersOverTime = new WaitsOverTime(startNanos);
+        bystandersOverTime = new WaitsOverTime(startNanos);
     }
 
     public double seconds() {
@@ -153,7 +152,7 @@ bystandersOverTime = new WaitsOverTime(startNanos);
         });
     }
 
-private static double median(double[] values, int from, int to) {
+    private static double median(double[] values, int from, int to) {
         return Arrays.stream(values, from, to).sorted().toArray()[(to - from) / 2];
     }
 }

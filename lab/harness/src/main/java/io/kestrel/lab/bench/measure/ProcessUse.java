@@ -21,7 +21,7 @@ public final class ProcessUse {
 
     private final Supplier<Map<String, Long>> pids;
     private final Supplier<Map<String, Double>> allocatedByOthers;
-private final Map<Long, Double> secondsByPid = new HashMap<>();
+    private final Map<Long, Double> secondsByPid = new HashMap<>();
     private final Map<String, Double> secondsByName = new TreeMap<>();
 
     /** Watches this process too, as {@link #DRIVER}. */

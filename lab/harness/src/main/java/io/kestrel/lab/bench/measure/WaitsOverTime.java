@@ -1,10 +1,10 @@
 package io.kestrel.lab.bench.measure;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /**
  * Waits by the moment at which their calls were meant to start, to about 3%. The seconds can be cut afterwards, from any
@@ -61,6 +61,8 @@ final class WaitsOverTime {
         if (rank == 0) return Double.NaN;
         int bucket = 0;
         while (counts[bucket] < rank) bucket++;
-        return bucket == BUCKETS - 1 ? Double.POSITIVE_INFINITY : Math.pow(2, (double) bucket / BUCKETS_PER_DOUBLING) / 1000;
+        return bucket == BUCKETS - 1
+                ? Double.POSITIVE_INFINITY
+                : Math.pow(2, (double) bucket / BUCKETS_PER_DOUBLING) / 1000;
     }
 }

@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.onsale;
 
-import java.util.stream.Stream;
-
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -13,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /** One kind of fault, several times over, on a running on-sale. */
 final class Drill {
@@ -44,8 +43,8 @@ final class Drill {
         sale.warmUp();
         List<Phase> phases = new ArrayList<>();
         for (int i = 0; i < times; i++) {
-for (LocalNode victim : victims()) phases.add(sale.measure(() -> outage(victim)));
-}
+            for (LocalNode victim : victims()) phases.add(sale.measure(() -> outage(victim)));
+        }
         countElections();
         return phases;
     }
@@ -55,7 +54,7 @@ for (LocalNode victim : victims()) phases.add(sale.measure(() -> outage(victim))
         return electionsWithoutFault;
     }
 
-private List<LocalNode> victims() {
+    private List<LocalNode> victims() {
         LocalNode leader = cluster.leader();
         List<LocalNode> followers = cluster.allBut(leader);
         return switch (fault) {

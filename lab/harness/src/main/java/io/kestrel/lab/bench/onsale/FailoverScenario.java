@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.onsale;
 
-import java.util.TreeMap;
-
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -18,6 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -32,7 +31,7 @@ public final class FailoverScenario implements Scenario {
 
     private static final double SLOW_MS = 100;
 
-private final List<Fault> faults;
+    private final List<Fault> faults;
     private final int times;
 
     public FailoverScenario(List<Fault> faults, int times) {
@@ -91,10 +90,13 @@ private final List<Fault> faults;
             report.target(Target.atMost("longest gap, " + fault.label() + " (ms)", longest, fault.longestGapMs));
         });
         double committedPerSecond = all.stream().mapToLong(Phase::committed).sum() / seconds;
-Map<String, Double> cores = new TreeMap<>();
-for (Phase phase : all) phase.cores().forEach((name, used) -> cores.merge(name, used * phase.seconds() / seconds, Double::sum));
-double slowSeconds = worst(all, phase -> phase.slowSeconds(SLOW_MS));
-report.figure("unanswered", unanswered).figure("committedPerSecond", committedPerSecond).figure("coresPer100k", Figures.coresPer100k(cores, committedPerSecond))
+        Map<String, Double> cores = new TreeMap<>();
+        for (Phase phase : all)
+            phase.cores().forEach((name, used) -> cores.merge(name, used * phase.seconds() / seconds, Double::sum));
+        double slowSeconds = worst(all, phase -> phase.slowSeconds(SLOW_MS));
+        report.figure("unanswered", unanswered)
+                .figure("committedPerSecond", committedPerSecond)
+                .figure("coresPer100k", Figures.coresPer100k(cores, committedPerSecond))
                 .figure(
                         "attemptsPerSecond",
                         all.stream()
@@ -108,7 +110,9 @@ report.figure("unanswered", unanswered).figure("committedPerSecond", committedPe
                                         .sum()
                                 / seconds)
                 .figure("longestGapMs", worstByFault(phases, Phase::longestGapMs))
-                .figure("gapsMs", gaps).figure("slowSeconds", slowSeconds).figure("slowSecondsByFault", worstByFault(phases, phase -> phase.slowSeconds(SLOW_MS)))
+                .figure("gapsMs", gaps)
+                .figure("slowSeconds", slowSeconds)
+                .figure("slowSecondsByFault", worstByFault(phases, phase -> phase.slowSeconds(SLOW_MS)))
                 .figure(
                         "p99Ms",
                         worstByFault(phases, phase -> phase.bystanders().p99Ms()))
@@ -120,9 +124,9 @@ report.figure("unanswered", unanswered).figure("committedPerSecond", committedPe
                         worstByFault(phases, phase -> phase.subscriberLag().percentileMs(100)))
                 .figure("electionsWithoutFault", elections)
                 .summary("longest gap, ms: " + Numbers.describe(worstByFault(phases, Phase::longestGapMs)))
-.summary("slow seconds: " + Numbers.describe(worstByFault(phases, phase -> phase.slowSeconds(SLOW_MS))))
-.target(Target.atMost("slow seconds after commits resume", slowSeconds, 1))
-.target(Target.atMost("elections without a fault", (double) elections, 0))
+                .summary("slow seconds: " + Numbers.describe(worstByFault(phases, phase -> phase.slowSeconds(SLOW_MS))))
+                .target(Target.atMost("slow seconds after commits resume", slowSeconds, 1))
+                .target(Target.atMost("elections without a fault", (double) elections, 0))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
     }
 

@@ -1,8 +1,5 @@
 package io.kestrel.lab.bench.onsale;
 
-import java.util.Locale;
-import io.kestrel.lab.bench.report.Numbers;
-
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -15,6 +12,7 @@ import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
+import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
 import io.kestrel.model.NodeStatus;
@@ -22,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 
@@ -33,17 +32,16 @@ public final class OnSaleScenario implements Scenario {
 
     private static final double LEADER_MIB = 8 * 1024;
 
-/** A shorter run ends before the active tags outgrow any cache. */
-private static final Duration LONG_RUN = Duration.ofMinutes(10);
+    /** A shorter run ends before the active tags outgrow any cache. */
+    private static final Duration LONG_RUN = Duration.ofMinutes(10);
 
     private final boolean withFloor;
     private final int dataBytes;
-    
 
     /** Without the floor, waits have no targets. That saves time when one version is compared with another. */
     public OnSaleScenario(boolean withFloor, int dataBytes) {
         this.dataBytes = dataBytes;
-        
+
         this.withFloor = withFloor;
     }
 
@@ -70,9 +68,9 @@ private static final Duration LONG_RUN = Duration.ofMinutes(10);
             double leaderMiB = bed.processes().peakResidentMiB(leader);
             run.report().audited(sale.stopAndAudit());
             Map<String, Waits> groups = groupsOf(phase);
-report(run.report(), phase, groups, floorMs);
-setTargets(run, plan, phase, groups, floorMs);
-if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), 1.5));
+            report(run.report(), phase, groups, floorMs);
+            setTargets(run, plan, phase, groups, floorMs);
+            if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), 1.5));
             run.report()
                     .figure("leader", leader)
                     .figure("leaderRssMiB", leaderMiB)
@@ -90,7 +88,7 @@ if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", 
                 .p99Ms();
     }
 
-private static Map<String, Waits> groupsOf(Phase phase) {
+    private static Map<String, Waits> groupsOf(Phase phase) {
         Map<String, Waits> groups = new LinkedHashMap<>();
         groups.put("hotSale", phase.hotSales());
         groups.put("hotRefusal", phase.hotRefusals());
@@ -101,7 +99,8 @@ private static Map<String, Waits> groupsOf(Phase phase) {
 
     private static void report(Report report, Phase phase, Map<String, Waits> groups, double floorMs) {
         double lagMs = phase.subscriberLag().p99Ms();
-        double worstMs = groups.values().stream().mapToDouble(Waits::p99Ms).max().orElseThrow();
+        double worstMs =
+                groups.values().stream().mapToDouble(Waits::p99Ms).max().orElseThrow();
         Figures.addLoad(report, phase);
         Figures.addWaits(report, groups);
         report.figure("worstP99Ms", worstMs)
@@ -110,11 +109,19 @@ private static Map<String, Waits> groupsOf(Phase phase) {
                 .figure("drift", phase.drift())
                 .figure("longestGapMs", phase.longestGapMs())
                 .figure("floorP99Ms", floorMs);
-        report.summary("%s committed a second, %s unanswered; drift %s; the driver's lateness has a p99 of %s ms".formatted(
-                        Numbers.format(phase.committedPerSecond()), phase.unanswered(), Numbers.format(phase.drift()), Numbers.format(phase.lateness().p99Ms())))
+        report.summary("%s committed a second, %s unanswered; drift %s; the driver's lateness has a p99 of %s ms"
+                        .formatted(
+                                Numbers.format(phase.committedPerSecond()),
+                                phase.unanswered(),
+                                Numbers.format(phase.drift()),
+                                Numbers.format(phase.lateness().p99Ms())))
                 .summary("microseconds an append: " + Numbers.describe(Figures.cpuMicrosPerAppend(phase)))
                 .summary("bytes an append: " + Numbers.describe(Figures.allocatedBytesPerAppend(phase)))
-                .summary("p99 ms: %s, subscribers %s, floor %s".formatted(Numbers.describe(Figures.percentile(groups, 99)), Numbers.format(lagMs), Numbers.format(floorMs)))
+                .summary("p99 ms: %s, subscribers %s, floor %s"
+                        .formatted(
+                                Numbers.describe(Figures.percentile(groups, 99)),
+                                Numbers.format(lagMs),
+                                Numbers.format(floorMs)))
                 .summary(String.format(Locale.ROOT, "worst p99 %.1f ms", worstMs));
     }
 
@@ -123,12 +130,14 @@ private static Map<String, Waits> groupsOf(Phase phase) {
                 .target(Target.atLeast("committed appends a second", phase.committedPerSecond(), plan.rate()))
                 .target(Target.atMost("calls with no answer", (double) phase.unanswered(), 0));
         boolean byRules = false;
-        boolean twiceThePeak = plan.rate() >= 2 * OnSalePlan.FULL_RATE * run.options().scale();
+        boolean twiceThePeak =
+                plan.rate() >= 2 * OnSalePlan.FULL_RATE * run.options().scale();
         if (twiceThePeak) {
             if (byRules) groups.forEach((name, waits) -> report.target(p99Within(name, waits, 50)));
             return;
         }
-        double cores = Figures.coresPer100k(phase.cores(), phase.committedPerSecond()).getOrDefault(Figures.ALL, Double.NaN);
+        double cores =
+                Figures.coresPer100k(phase.cores(), phase.committedPerSecond()).getOrDefault(Figures.ALL, Double.NaN);
         boolean allCounted = run.options().connect().isEmpty();
         report.target(Target.atMost("cores for 100,000 a second", allCounted ? cores : Double.NaN, byRules ? 10 : 14));
         if (!withFloor) return;

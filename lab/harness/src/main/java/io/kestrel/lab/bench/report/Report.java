@@ -29,7 +29,7 @@ public final class Report {
     private final List<String> notes = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
     private final List<String> summary = new ArrayList<>();
-private boolean audited;
+    private boolean audited;
 
     public Report(String scenario, long seed) {
         this.scenario = scenario;
@@ -115,7 +115,8 @@ private boolean audited;
         for (String note : notes) text.append("%nNote: %s".formatted(note));
         if (auditPassed() && !summary.isEmpty()) {
             long missed = targets.stream().filter(Target::missed).count();
-            text.append("%n%s%s, seed %s: audit ok, %s of %s targets missed%n".formatted(notes.isEmpty() ? "" : System.lineSeparator(), scenario, seed, missed, targets.size()));
+            text.append("%n%s%s, seed %s: audit ok, %s of %s targets missed%n"
+                    .formatted(notes.isEmpty() ? "" : System.lineSeparator(), scenario, seed, missed, targets.size()));
             for (String line : summary) text.append("  %s%n".formatted(line));
         }
         return text.toString().stripTrailing();

@@ -1,8 +1,6 @@
 package io.kestrel.lab.bench.spread;
 
 import io.kestrel.client.decision.Outcome;
-import io.kestrel.tickets.Refusal;
-
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.model.Append;
@@ -17,6 +15,7 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RequestCodec;
 import io.kestrel.tickets.Order;
+import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
 import io.kestrel.tickets.TicketEvents;
 import io.netty.channel.EventLoopGroup;
@@ -99,10 +98,15 @@ final class BareShop extends TestBedShop {
 
         private void decide(ReadResult facts) {
             if (facts.first().count() > 0 || facts.matches().get(1).count() >= Purchase.TICKETS_PER_FAN) {
-Refusal reason = facts.first().count() > 0 ? Refusal.SEAT_TAKEN : Refusal.FAN_LIMIT;
-// Its read may lag, so the refusal need not be recent.
-bed.ledger().refused(TicketEvents.sold(order), new Outcome.Declined<>(reason, facts.head(), conflicts), Rules.STANDARD, 0);
-call.declined(conflicts);
+                Refusal reason = facts.first().count() > 0 ? Refusal.SEAT_TAKEN : Refusal.FAN_LIMIT;
+                // Its read may lag, so the refusal need not be recent.
+                bed.ledger()
+                        .refused(
+                                TicketEvents.sold(order),
+                                new Outcome.Declined<>(reason, facts.head(), conflicts),
+                                Rules.STANDARD,
+                                0);
+                call.declined(conflicts);
                 return;
             }
             append(Append.of(TicketEvents.sold(order)).onlyIf(Clause.noneAfter(seat.or(fan), facts.head())), false);

@@ -112,7 +112,8 @@ final class Trials implements RateSearch.Trial {
         Meter meter = shop.meter();
         Pacer.sleep(LEAD_IN);
         // With a whole second's purchases waiting, begun or not, the trial is cut short and has failed.
-        Phase phase = meter.measureCosts(() -> Pacer.await( () -> meter.inFlight() > rate + 100 || pacers.stream().anyMatch(pacer -> pacer.isLateBy(LONGEST_WAIT)),
+        Phase phase = meter.measureCosts(() -> Pacer.await(
+                () -> meter.inFlight() > rate + 100 || pacers.stream().anyMatch(pacer -> pacer.isLateBy(LONGEST_WAIT)),
                 length));
         pacers.forEach(Pacer::close);
         meter.awaitIdle(PATIENCE);

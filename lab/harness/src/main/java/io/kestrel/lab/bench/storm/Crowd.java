@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.storm;
 
-import io.kestrel.tickets.Booking;
-
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Outcome;
@@ -9,6 +7,7 @@ import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.measure.Waits;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
+import io.kestrel.tickets.Booking;
 import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Order;
@@ -25,8 +24,8 @@ import java.util.function.Supplier;
 /** Buyers who each want a seat of their own with the same code, and all arrive at the same moment. */
 final class Crowd {
     private final String name;
-private final Returns returns;
-private final Manner manner;
+    private final Returns returns;
+    private final Manner manner;
     private final Rules rules;
     private final Ledger ledger;
     private final List<Order> orders = new ArrayList<>();
@@ -36,8 +35,8 @@ private final Manner manner;
 
     /** @param name names the show, the code and the fans */
     Crowd(String name, int buyers, Manner manner, long uses, Returns returns, Ledger ledger, Supplier<Data> data) {
-this.name = name;
-this.returns = returns;
+        this.name = name;
+        this.returns = returns;
         this.manner = manner;
         this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses);
         this.ledger = ledger;
@@ -57,9 +56,9 @@ this.returns = returns;
         }
         tally.awaitEveryone();
         if (tally.unanswered() > 0) return;
-long uses = Math.min(orders.size(), rules.usesPerPromo());
-ledger.expectFullest("promo:" + name, uses);
-if (!returns.any() && tally.sold() != uses) {
+        long uses = Math.min(orders.size(), rules.usesPerPromo());
+        ledger.expectFullest("promo:" + name, uses);
+        if (!returns.any() && tally.sold() != uses) {
             ledger.wrongAnswer("%s buyers were all answered, but bought %s of %s uses"
                     .formatted(orders.size(), tally.sold(), rules.usesPerPromo()));
         }
@@ -78,7 +77,7 @@ if (!returns.any() && tally.sold() != uses) {
         if (buyer >= orders.size()) return;
         server.executor().execute(() -> {
             Order order = orders.get(buyer);
-long acknowledgedBefore = ledger.highestAcknowledged();
+            long acknowledgedBefore = ledger.highestAcknowledged();
             var outcome = manner == Manner.NAIVE
                     ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
                     : new BoxOffice(
@@ -100,12 +99,12 @@ long acknowledgedBefore = ledger.highestAcknowledged();
             case Outcome.Accepted<Refusal> sale -> {
                 ledger.acknowledged(sale.committed(), TicketEvents.sold(orders.get(buyer)));
                 sales.answered(waitNanos);
-returns.sold(new Booking(orders.get(buyer), sale.committed().last()));
+                returns.sold(new Booking(orders.get(buyer), sale.committed().last()));
             }
             case Outcome.Declined<Refusal> no -> {
                 if (no.reason() != Refusal.PROMO_USED_UP) ledger.wrongAnswer("a new fan with a free seat got " + no);
                 ledger.refused(TicketEvents.sold(orders.get(buyer)), no, rules, acknowledgedBefore);
-refusals.answered(waitNanos);
+                refusals.answered(waitNanos);
             }
             case Outcome.Failed<Refusal> failed -> {
                 if (failed.answer() instanceof AppendResult.Unknown)

@@ -1,12 +1,12 @@
 package io.kestrel.lab.bench.storm;
 
 import io.kestrel.lab.bench.load.ApplicationServers;
-import io.kestrel.tickets.Booking;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.time.Duration;
-import java.util.concurrent.atomic.LongAdder;
 import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.tickets.Booking;
+import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Buyers of a crowd who give their use of the code back, earliest first, as when their cards are declined. */
 final class Returns {

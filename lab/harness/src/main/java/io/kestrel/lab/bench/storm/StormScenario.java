@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.storm;
 
-import io.kestrel.lab.bench.report.Numbers;
-
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
@@ -15,6 +13,7 @@ import io.kestrel.lab.bench.load.Payloads;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
+import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
 import io.kestrel.model.Data;
@@ -32,14 +31,14 @@ public final class StormScenario implements Scenario {
     private static final Duration CALM = Duration.ofSeconds(5);
     private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-private final Manner manner;
-private final int returnsPerSecond;
+    private final Manner manner;
+    private final int returnsPerSecond;
 
-/** @param returnsPerSecond uses of the code that come back, from the opening on; it is scaled */
-public StormScenario(Manner manner, int returnsPerSecond) {
-this.manner = manner;
-this.returnsPerSecond = returnsPerSecond;
-}
+    /** @param returnsPerSecond uses of the code that come back, from the opening on; it is scaled */
+    public StormScenario(Manner manner, int returnsPerSecond) {
+        this.manner = manner;
+        this.returnsPerSecond = returnsPerSecond;
+    }
 
     @Override
     public String name() {
@@ -63,27 +62,32 @@ this.returnsPerSecond = returnsPerSecond;
             var random = new SplittableRandom(plan.seed());
             Supplier<Data> data = () -> payloads.next(random);
 
-var returns = new Returns(returnsPerSecond * options.scale());
-var crowd = new Crowd(bed.idPrefix() + "storm", plan.crowd(), manner, plan.promoUses(), returns, bed.ledger(), data);
-sale.warmUp();
+            var returns = new Returns(returnsPerSecond * options.scale());
+            var crowd = new Crowd(
+                    bed.idPrefix() + "storm", plan.crowd(), manner, plan.promoUses(), returns, bed.ledger(), data);
+            sale.warmUp();
             long termBefore = bed.status().term();
 
             Phase before =
                     sale.measure(Collections.min(List.of(CALM, plan.warmUp().plusMillis(500))));
             bed.timeline().mark("storm");
             Phase during;
-Phase after;
-try (var pacer = new Pacer("bench-returns", random.split())) {
-long returnsEnd = System.nanoTime() + Returns.LENGTH.toNanos();
-returns.start(pacer, sale.servers());
-during = sale.measure(() -> crowd.rush(servers, patience));
-after = sale.measure(() -> Pacer.sleepUntil(returns.any() ? returnsEnd : System.nanoTime()));
-}
+            Phase after;
+            try (var pacer = new Pacer("bench-returns", random.split())) {
+                long returnsEnd = System.nanoTime() + Returns.LENGTH.toNanos();
+                returns.start(pacer, sale.servers());
+                during = sale.measure(() -> crowd.rush(servers, patience));
+                after = sale.measure(() -> Pacer.sleepUntil(returns.any() ? returnsEnd : System.nanoTime()));
+            }
             sale.stop();
 
             run.report().figure("elections", bed.status().term() - termBefore).audited(sale.stopAndAudit());
-            run.report().figure("unanswered", crowd.tally().unanswered() + before.unanswered() + during.unanswered() + after.unanswered()).figure("returned", returns.returned());
-report(run.report(), plan, crowd, before, during);
+            run.report()
+                    .figure(
+                            "unanswered",
+                            crowd.tally().unanswered() + before.unanswered() + during.unanswered() + after.unanswered())
+                    .figure("returned", returns.returned());
+            report(run.report(), plan, crowd, before, during);
             Figures.noteFailures(run.report(), sale.meter());
         }
     }
@@ -96,7 +100,8 @@ report(run.report(), plan, crowd, before, during);
         groups.put("bystander", during.bystanders());
 
         double committedPerSecond = (during.committed() + tally.sold()) / during.seconds();
-report.figure("committedPerSecond", committedPerSecond).figure("coresPer100k", Figures.coresPer100k(during.cores(), committedPerSecond))
+        report.figure("committedPerSecond", committedPerSecond)
+                .figure("coresPer100k", Figures.coresPer100k(during.cores(), committedPerSecond))
                 .figure("allAnsweredSeconds", tally.allAnsweredSeconds())
                 .figure("sold", tally.sold())
                 .figure("attemptsPerSale", tally.attemptsPerSale())
@@ -105,7 +110,12 @@ report.figure("committedPerSecond", committedPerSecond).figure("coresPer100k", F
                 .figure("bystanderSlowdown", slowdown)
                 .figure("cores", during.cores());
         Figures.addWaits(report, groups);
-report.summary("%s sold, %s attempts a sale, bystanders %s times as slow, all answered in %s s".formatted(tally.sold(), Numbers.format(tally.attemptsPerSale()), Numbers.format(slowdown), Numbers.format(tally.allAnsweredSeconds())));
+        report.summary("%s sold, %s attempts a sale, bystanders %s times as slow, all answered in %s s"
+                .formatted(
+                        tally.sold(),
+                        Numbers.format(tally.attemptsPerSale()),
+                        Numbers.format(slowdown),
+                        Numbers.format(tally.allAnsweredSeconds())));
 
         if (manner == Manner.NAIVE) {
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses() / 2.0))

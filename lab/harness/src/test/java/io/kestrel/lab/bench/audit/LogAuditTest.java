@@ -1,16 +1,15 @@
 package io.kestrel.lab.bench.audit;
 
-import io.kestrel.client.decision.Outcome;
-import io.kestrel.tickets.Refusal;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.tickets.Order;
+import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
 import io.kestrel.tickets.TicketEvents;
 import java.time.Duration;

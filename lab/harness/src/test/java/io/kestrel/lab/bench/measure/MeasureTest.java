@@ -94,7 +94,8 @@ class MeasureTest {
     @Test
     void aSlowSecondShowsInItsOwnP99() {
         var waits = new WaitsOverTime(0);
-        for (long at = 0; at < 4_000; at++) waits.answered(at * MILLI, at >= 1_500 && at < 1_515 ? 200 * MILLI : 2 * MILLI);
+        for (long at = 0; at < 4_000; at++)
+            waits.answered(at * MILLI, at >= 1_500 && at < 1_515 ? 200 * MILLI : 2 * MILLI);
         for (int i = 0; i < 20; i++) waits.neverAnswered(3_999 * MILLI);
 
         double[] seconds = waits.p99MsBySecond(0, 4_000 * MILLI);
@@ -116,7 +117,8 @@ class MeasureTest {
         assertThat(meter.endPhase().bystandersInRush().count()).isEqualTo(1);
     }
 
-    @Test void aDeliveryAfterThePhaseHasEndedStillCountsForIt() {
+    @Test
+    void aDeliveryAfterThePhaseHasEndedStillCountsForIt() {
         Phase phase = meter.endPhase();
         meter.delivered(3_600_000 * MILLI, 5);
 
