@@ -27,7 +27,7 @@ final class WaitsOverTime {
     }
 
     void answered(long intendedNanos, long waitNanos) {
-        double doublings = Math.log(Math.max(1, waitNanos / 1000)) / Math.log(2);
+        double doublings = Math.log(Math.max(1, waitNanos / 1e3)) / Math.log(2);
         count(intendedNanos, Math.min(BUCKETS - 2, (int) Math.ceil(doublings * BUCKETS_PER_DOUBLING)));
     }
 
