@@ -21,9 +21,9 @@
     <module>server/node</module>
     <module>server/gateway</module>
     <module>clients/java</module>
+    <module>server/cli</module>
     <module>examples/tickets</module>
     <module>lab/harness</module>
-    <module>server/cli</module>
     <module>lab/cli</module>
     <module>integrations/junit</module>
     <module>integrations/axon</module>

@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-gateway</artifactId>
+      <artifactId>kestrel-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
@@ -35,11 +35,6 @@
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>
       <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>

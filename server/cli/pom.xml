@@ -10,12 +10,21 @@
   </parent>
 
   <artifactId>kestrel-cli</artifactId>
-  <description>The kestrel command.</description>
+  <description>The kestrel command: it runs a node or a local cluster, and serves operators.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-lab</artifactId>
+      <artifactId>kestrel-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

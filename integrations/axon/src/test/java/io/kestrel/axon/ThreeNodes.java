@@ -1,9 +1,9 @@
 package io.kestrel.axon;
 
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;

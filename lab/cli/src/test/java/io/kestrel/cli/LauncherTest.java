@@ -34,7 +34,7 @@ class LauncherTest {
             script("jdk" + version + "/bin/javac", "");
             script("jdk" + version + "/bin/java", """
                     while [ "$1" != -cp ]; do shift; done
-                    jar=$2; shift 3
+                    jar=${2%%%%:*}; shift 3
                     printf 'java %d ran %%s with' "$(cat "$jar")"; printf ' [%%s]' "$@"
                     """.formatted(version));
         }
@@ -42,6 +42,7 @@ class LauncherTest {
                 echo "build noise"; echo built >> '%s'
                 grep -q broken server/cli/src/main/Main.java && exit 1
                 mkdir -p server/cli/target/lib && cp server/cli/src/main/Main.java server/cli/target/lib/kestrel.jar
+                mkdir -p lab/cli/target/lib && touch lab/cli/target/lib/kestrel-lab-cli.jar
                 """.formatted(dir.resolve("builds")));
     }
 

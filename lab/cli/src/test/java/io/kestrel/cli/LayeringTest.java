@@ -33,10 +33,10 @@ class LayeringTest {
             "node",
             "gateway",
             "client",
+            "cli",
             "tickets",
             "disks",
-            "lab",
-            "cli");
+            "lab");
     private static final JavaClasses KESTREL = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.kestrel");
@@ -103,7 +103,7 @@ class LayeringTest {
     void onlyTheMakerOfCertificatesKnowsBouncyCastle() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages(packages("lab.secrets"))
+                .resideOutsideOfPackages(packages("cli.credentials"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.bouncycastle..")

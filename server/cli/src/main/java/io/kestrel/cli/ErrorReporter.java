@@ -1,6 +1,8 @@
 package io.kestrel.cli;
 
-import io.kestrel.lab.cluster.ClusterException;
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.StartupException;

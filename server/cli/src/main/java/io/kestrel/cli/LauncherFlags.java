@@ -1,6 +1,6 @@
 package io.kestrel.cli;
 
-import io.kestrel.lab.cluster.JvmFlags;
+import io.kestrel.cli.local.JvmFlags;
 import java.util.List;
 
 /** Prints the JVM flags for a long-running command, so that the launcher needs no copy of them. */

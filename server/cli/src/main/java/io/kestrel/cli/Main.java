@@ -2,10 +2,9 @@ package io.kestrel.cli;
 
 import io.kestrel.cli.backup.BackupCommand;
 import io.kestrel.cli.backup.RestoreCommand;
-import io.kestrel.cli.bench.BenchCommand;
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
-import io.kestrel.cli.demo.DemoCommand;
+import io.kestrel.cli.common.Address;
 import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AppendCommand;
 import io.kestrel.cli.remote.InitCommand;
@@ -16,14 +15,15 @@ import io.kestrel.cli.remote.TailCommand;
 import io.kestrel.cli.remote.VerifyCommand;
 import io.kestrel.cli.secrets.CertsCommand;
 import io.kestrel.cli.secrets.TokenCommand;
-import io.kestrel.cli.torture.TortureCommand;
-import io.kestrel.node.NodeConfig;
+import io.kestrel.node.config.NodeConfig;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -37,13 +37,12 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND",
         footer = """
 
-        From a checkout of the sources:
+        A checkout of the sources also has demo, bench, torture and:
           test     Check formatting, static analysis and layering, and run every test.
           dist     Make dist/ and a release archive, which need only Java.
           jdk      Print the JDK that the launcher has chosen.
 
         Examples:
-          kestrel demo
           kestrel up --detach
           kestrel append SeatSold --tag seat:A1 --unless tag=seat:A1
           kestrel read --tag seat:A1
@@ -53,7 +52,6 @@ import picocli.CommandLine.ScopeType;
           0 done, 1 failed, 2 invalid, 3 conflict, 4 unavailable, 5 outcome unknown""")
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
-            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             NodeCommand.class,
@@ -67,9 +65,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             CertsCommand.class,
-            TokenCommand.class,
-            BenchCommand.class,
-            TortureCommand.class);
+            TokenCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -127,11 +123,13 @@ public final class Main {
 
     /** Describing a command to picocli takes reflection, so only the one that was named pays for it. */
     private static List<Class<?>> commandsNeededFor(String[] arguments) {
-        for (Class<?> command : COMMANDS) {
+        List<Class<?>> commands = new ArrayList<>(COMMANDS);
+        for (ExtraCommands extra : ServiceLoader.load(ExtraCommands.class)) commands.addAll(extra.commands());
+        for (Class<?> command : commands) {
             if (arguments.length > 0
                     && command.getAnnotation(Command.class).name().equals(arguments[0])) return List.of(command);
         }
-        return COMMANDS;
+        return commands;
     }
 
     /** Built on the stream itself, so that {@link PrintWriter#checkError} tells when the reader of a pipe has gone. */

@@ -3,7 +3,7 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.AddressBook;
-import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.rejoin.Rejoin;
 import java.time.Duration;
 import java.util.Collection;
@@ -41,7 +41,7 @@ final class Canvass {
     /** @param onDoubt is told when a peer turns out to have lost its leader, so that no election waits for a tick */
     void serve(Runnable onDoubt) {
         this.onDoubt = onDoubt;
-        network.serve(Services.REPORT, request -> {
+        network.serve(ConsensusServices.PEER_STATUS, request -> {
             Report caller = Report.parse(request);
             if (caller.history() != null) lastCaller = caller;
             return CompletableFuture.completedFuture(own.get().toBytes());
@@ -55,7 +55,7 @@ final class Canvass {
             long asked = System.nanoTime();
             askAt(address).whenComplete((report, _) -> {
                 if (report != null && report.id().equals(peer)) {
-                    rejoin.onPeerHeard(peer, report.credentials());
+                    rejoin.onPeerHeard(peer, report.incarnation());
                     Answered before = answers.put(peer, new Answered(report, asked, System.nanoTime() - asked));
                     if (report.wantsLeader() && (before == null || !before.report.wantsLeader())) onDoubt.run();
                 } else {
@@ -71,13 +71,18 @@ final class Canvass {
         for (String peer : peers) {
             String address = addresses.of(peer);
             if (address == null || peer.equals(network.self().id())) continue;
-            network.call(address, Lane.ENTRIES, Services.NOTHING, new byte[0], timeout);
-            network.call(address, Lane.CALLS, Services.NOTHING, new byte[0], timeout);
+            network.call(address, Lane.ENTRIES, ConsensusServices.NOTHING, new byte[0], timeout);
+            network.call(address, Lane.CALLS, ConsensusServices.NOTHING, new byte[0], timeout);
         }
     }
 
     CompletableFuture<Report> askAt(String address) {
-        return network.call(address, Lane.CONTROL, Services.REPORT, own.get().toBytes(), timeout)
+        return network.call(
+                        address,
+                        Lane.CONTROL,
+                        ConsensusServices.PEER_STATUS,
+                        own.get().toBytes(),
+                        timeout)
                 .thenApply(Report::parse);
     }
 

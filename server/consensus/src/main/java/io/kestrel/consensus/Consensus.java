@@ -2,8 +2,9 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.log.EntryFormat;
+import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.nio.file.Path;
@@ -47,18 +48,18 @@ public interface Consensus extends AutoCloseable {
     /** Entries through this index are committed, are on this disk, and are not given to the listener again. */
     long bootIndex();
 
-    void start(Listener listener);
+    void start(CommitListener listener);
 
     /**
      * Offers a batch, unless this node no longer leads {@code term}. Proposals keep their order, but one can be dropped
-     * and the next accepted. Only {@link Listener#onApply} says that a batch committed.
+     * and the next accepted. Only {@link CommitListener#onApply} says that a batch committed.
      *
      * @param onDropped a hint that the batch may never commit. It still may.
      */
     void propose(long term, byte[] batch, Runnable onDropped);
 
     /**
-     * The newest {@link EntryFormat} that the leader may write now. Once {@link Listener#onLeaderStart} has been called, it
+     * The newest {@link EntryFormat} that the leader may write now. Once {@link CommitListener#onLeaderStart} has been called, it
      * is no older than any entry in the log. It never falls, and costs one read of memory.
      */
     default int writableFormat() {

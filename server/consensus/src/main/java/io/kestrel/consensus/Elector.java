@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when to stand. A node stands only when a canvass shows that it would win, so one that is split off or behind
+ * Decides when to stand. A node stands only when a pre-vote shows that it would win, so one that is split off or behind
  * never raises the term. Of those that could win, the best placed goes first, so votes are seldom split.
  */
 final class Elector {
@@ -48,7 +48,7 @@ final class Elector {
         long unheard = own.voters().all().stream()
                 .filter(voter -> !voter.equals(own.id()) && !peers.containsKey(voter))
                 .count();
-        long graceNanos = unheard > 1 ? AwakeClock.TICK.toNanos() : 0;
+        long graceNanos = unheard > 1 ? PauseAwareClock.TICK.toNanos() : 0;
         return nowNanos - couldWinSinceNanos >= graceNanos + betterPlaced * turnNanos;
     }
 

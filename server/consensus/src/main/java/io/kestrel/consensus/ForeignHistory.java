@@ -2,7 +2,7 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.model.StartupException;
 import java.time.Duration;
 import java.util.Collections;
@@ -26,7 +26,7 @@ final class ForeignHistory {
         CompletableFuture<Void> oneAgrees = new CompletableFuture<>();
         CompletableFuture<?>[] answers = options.voters().entrySet().stream()
                 .filter(voter -> !voter.getKey().equals(network.self().id()))
-                .map(voter -> network.call(voter.getValue(), Services.NOTHING, new byte[0], ASK_LIMIT)
+                .map(voter -> network.call(voter.getValue(), ConsensusServices.NOTHING, new byte[0], ASK_LIMIT)
                         .handle((_, _) -> own.equals(network.historyAt(voter.getValue())) && oneAgrees.complete(null)))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.anyOf(oneAgrees, CompletableFuture.allOf(answers)).join();

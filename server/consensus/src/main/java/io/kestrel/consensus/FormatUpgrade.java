@@ -15,10 +15,10 @@ import org.slf4j.LoggerFactory;
 final class FormatUpgrade {
     private static final Logger LOG = LoggerFactory.getLogger(FormatUpgrade.class);
 
-    private final Context context;
+    private final VoterContext context;
     private final AtomicBoolean proposing = new AtomicBoolean();
 
-    FormatUpgrade(Context context) {
+    FormatUpgrade(VoterContext context) {
         this.context = context;
     }
 

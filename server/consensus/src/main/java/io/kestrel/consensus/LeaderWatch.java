@@ -29,7 +29,7 @@ final class LeaderWatch {
         return true;
     }
 
-    synchronized void onPulse(String from, long term) {
+    synchronized void onHeartbeat(String from, long term) {
         if (term < leaderTerm) return;
         leader = from;
         leaderTerm = term;
@@ -39,7 +39,7 @@ final class LeaderWatch {
 
     /** Raft's own traffic names a new leader, but does not keep it alive: it goes on while the leader's lock is stuck. */
     synchronized void onLeaderSeen(String from, long term) {
-        if (term > leaderTerm) onPulse(from, term);
+        if (term > leaderTerm) onHeartbeat(from, term);
     }
 
     /** Waits longer each time, so that slow disks and links get to finish an election. */
@@ -48,7 +48,7 @@ final class LeaderWatch {
         patientUntilNanos = clock.getAsLong() + ((timeoutNanos / 2) << Math.min(electionsInARow++, 3));
     }
 
-    /** If that leader lives after all, its next pulse undoes this, and no election starts without a majority of doubters. */
+    /** If that leader lives after all, its next heartbeat undoes this, and no election starts without a majority of doubters. */
     synchronized boolean onGone(String node) {
         if (!node.equals(leader)) return false;
         leader = null;

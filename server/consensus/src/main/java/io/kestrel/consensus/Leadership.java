@@ -2,11 +2,11 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.Pulse.Echo;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
-import io.kestrel.consensus.raft.Services;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Campaign;
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.time.Duration;
@@ -27,40 +27,40 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A leader's duties in one term: it pulses, confirms the processes that it meets, and knows when to give up. */
+/** A leader's duties in one term: it sends heartbeats, confirms the processes that it meets, and knows when to give up. */
 final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-    private static final int PULSES_PER_TIMEOUT = 12;
+    private static final int HEARTBEATS_PER_TIMEOUT = 12;
 
     /** A follower this near the commits is as good as level. */
     private static final int LEVEL_ENTRIES = 16;
 
-    /** A voter that starts is confirmed only after it has answered a pulse, however patient elections are. */
-    private static final long LONGEST_PULSE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** A voter that starts is confirmed only after it has answered a heartbeat, however patient elections are. */
+    private static final long LONGEST_HEARTBEAT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private record Heard(Echo echo, long atNanos, long entriesBehind) {}
+    private record Heard(Echo response, long atNanos, long entriesBehind) {}
 
-    private final Context context;
+    private final VoterContext context;
     private final Raft raft;
     private final Campaign<?> campaign;
     private final ReadRounds reads;
-    private final Promptness promptness;
+    private final Promptness slowLeaderDetector;
     private final long timeoutNanos;
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     private final Set<Long> bootsWithBarrier = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean handingOver = new AtomicBoolean();
     private volatile @Nullable String guest;
     private volatile boolean resigned;
-    private long nextPulseNanos;
+    private long nextHeartbeatNanos;
     private long lastQuorumNanos;
 
-    Leadership(Context context, Raft raft, Campaign<?> campaign) {
+    Leadership(VoterContext context, Raft raft, Campaign<?> campaign) {
         this.context = context;
         this.raft = raft;
         this.campaign = campaign;
         timeoutNanos = context.options().electionTimeout().toNanos();
         lastQuorumNanos = context.clock().nanos();
-        promptness = new Promptness(context);
+        slowLeaderDetector = new Promptness(context);
         reads = new ReadRounds(() -> proveLeadership(raft::voters));
     }
 
@@ -76,24 +76,24 @@ final class Leadership {
         return reads.join().thenCompose(raft::whenApplied);
     }
 
-    /** For the supervisor's thread. */
+    /** For the ticker's thread. */
     void tick() {
         long now = context.clock().nanos();
-        if (now >= nextPulseNanos) {
-            nextPulseNanos = now + Math.min(timeoutNanos / PULSES_PER_TIMEOUT, LONGEST_PULSE_GAP_NANOS);
-            pulseAll();
+        if (now >= nextHeartbeatNanos) {
+            nextHeartbeatNanos = now + Math.min(timeoutNanos / HEARTBEATS_PER_TIMEOUT, LONGEST_HEARTBEAT_GAP_NANOS);
+            heartbeatAll();
         }
         confirmProcesses();
         if (isInTouchWith(raft.voters())) lastQuorumNanos = now;
         // Perhaps only the roster is out of date, and then the next election mends it.
         else if (now - lastQuorumNanos > timeoutNanos) resign("too few confirmed voters answer");
         if (context.self().health() != Health.FIT) leaveToAFitterVoter();
-        else if (promptness.isSlow(raft.voters())) leaveToANearerVoter();
+        else if (slowLeaderDetector.isSlow(raft.voters())) leaveToANearerVoter();
     }
 
     /** Tells followers of a commit at once, unless a later entry is on its way and will. */
     void onApplied(long index) {
-        if (raft.lastIndex() == index) pulseAll();
+        if (raft.lastIndex() == index) heartbeatAll();
     }
 
     /** A node that is catching up in order to become a voter. */
@@ -102,11 +102,11 @@ final class Leadership {
         guest = id;
     }
 
-    /** The peer's answer to a pulse within the last election timeout. */
+    /** The peer's answer to a heartbeat within the last election timeout. */
     @Nullable
-    Echo recentEcho(String peer) {
+    Echo recentResponse(String peer) {
         Heard last = heard.get(peer);
-        return last != null && context.clock().nanos() - last.atNanos <= timeoutNanos ? last.echo : null;
+        return last != null && context.clock().nanos() - last.atNanos <= timeoutNanos ? last.response : null;
     }
 
     private boolean isInTouchWith(Voters voters) {
@@ -115,12 +115,14 @@ final class Leadership {
                         voters,
                         voter -> voter.equals(context.id())
                                 ? context.self().standing()
-                                : worth(voter, recentEcho(voter)));
+                                : worth(voter, recentResponse(voter)));
     }
 
     boolean couldLead(String peer) {
-        Echo echo = recentEcho(peer);
-        return echo != null && echo.credentials().standing() == Standing.CONFIRMED && echo.health() == Health.FIT;
+        Echo response = recentResponse(peer);
+        return response != null
+                && response.incarnation().standing() == Standing.CONFIRMED
+                && response.health() == Health.FIT;
     }
 
     /** Of those that could lead, one that answers promptly and keeps up, and has run longest: its code and caches are warm. */
@@ -134,10 +136,10 @@ final class Leadership {
         List<String> voters = raft.voters().current();
         return heard.entrySet().stream()
                 .filter(peer -> voters.contains(peer.getKey()) && couldLead(peer.getKey()))
-                .filter(peer -> suits.test(peer.getValue().echo))
+                .filter(peer -> suits.test(peer.getValue().response))
                 .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
                         .thenComparingLong(peer -> -Math.max(LEVEL_ENTRIES, peer.getValue().entriesBehind))
-                        .thenComparingLong(peer -> peer.getValue().echo.awakeNanos()))
+                        .thenComparingLong(peer -> peer.getValue().response.awakeNanos()))
                 .map(Map.Entry::getKey)
                 .orElse(null);
     }
@@ -148,7 +150,7 @@ final class Leadership {
      */
     boolean handOverTo(String successor) {
         // Nothing commits during a handover, so it must not begin towards a node that has just died.
-        if (pulse(successor, 0).handle((echo, _) -> echo == null).join()) return false;
+        if (heartbeat(successor, 0).handle((response, _) -> response == null).join()) return false;
         raft.handOverTo(successor);
         context.self().setHeir(successor);
         context.await(context.options().electionTimeout().multipliedBy(4), () -> isSucceeded() || raft.isInOffice());
@@ -192,7 +194,7 @@ final class Leadership {
                 });
     }
 
-    /** The pulses stop here and now, so the others elect a leader even if Raft's lock never comes free. */
+    /** The heartbeats stop here and now, so the others elect a leader even if Raft's lock never comes free. */
     private void resign(String reason) {
         if (!isCurrent()) return;
         resigned = true;
@@ -203,10 +205,10 @@ final class Leadership {
     /** Rule 5, from the leader's side. A boot id is heard only after that boot, so the barrier is written after it. */
     private void confirmProcesses() {
         Set<Long> boots = Stream.concat(
-                        Stream.of(context.self().credentials()),
-                        heard.values().stream().map(last -> last.echo.credentials()))
+                        Stream.of(context.self().incarnation()),
+                        heard.values().stream().map(last -> last.response.incarnation()))
                 .filter(process -> process.standing() != Standing.CONFIRMED)
-                .map(Credentials::boot)
+                .map(Incarnation::boot)
                 .filter(boot -> !bootsWithBarrier.contains(boot))
                 .collect(Collectors.toSet());
         if (boots.isEmpty()) return;
@@ -237,8 +239,8 @@ final class Leadership {
         };
         for (String voter : voters.all()) {
             if (voter.equals(context.id())) continue;
-            pulse(voter, commitIndex).whenComplete((echo, _) -> {
-                Standing standing = worth(voter, echo);
+            heartbeat(voter, commitIndex).whenComplete((response, _) -> {
+                Standing standing = worth(voter, response);
                 if (standing != null) agreeing.put(voter, standing);
                 count.run();
             });
@@ -247,34 +249,34 @@ final class Leadership {
         return proved;
     }
 
-    private @Nullable Standing worth(String peer, @Nullable Echo echo) {
-        return echo == null || echo.term() > term() ? null : campaign.worth(peer, echo.credentials());
+    private @Nullable Standing worth(String peer, @Nullable Echo response) {
+        return response == null || response.term() > term() ? null : campaign.worth(peer, response.incarnation());
     }
 
-    private void pulseAll() {
+    private void heartbeatAll() {
         long commitIndex = raft.hasStarted(term()) ? raft.commitIndex() : 0;
         if (!isCurrent()) return;
         Voters voters = raft.voters();
         for (String voter : voters.all()) {
-            if (!voter.equals(context.id())) pulse(voter, commitIndex);
+            if (!voter.equals(context.id())) heartbeat(voter, commitIndex);
         }
         String newcomer = guest;
-        if (newcomer != null && !voters.contains(newcomer)) pulse(newcomer, commitIndex);
+        if (newcomer != null && !voters.contains(newcomer)) heartbeat(newcomer, commitIndex);
     }
 
-    private CompletableFuture<Echo> pulse(String peer, long commitIndex) {
+    private CompletableFuture<Echo> heartbeat(String peer, long commitIndex) {
         String address = context.addresses().of(peer);
         if (address == null) return CompletableFuture.failedFuture(Raft.unavailable("no address is known for " + peer));
         byte[] request = new Pulse(context.id(), peer, term(), commitIndex).toBytes();
         long sentNanos = context.clock().nanos();
         long committed = raft.commitIndex();
         return context.network()
-                .call(address, Lane.CONTROL, Services.PULSE, request, Duration.ofNanos(2 * timeoutNanos))
+                .call(address, Lane.CONTROL, ConsensusServices.HEARTBEAT, request, Duration.ofNanos(2 * timeoutNanos))
                 .thenApply(bytes -> {
-                    Echo echo = Echo.parse(bytes);
-                    heard.put(peer, new Heard(echo, context.clock().nanos(), committed - echo.durableIndex()));
-                    promptness.onEcho(peer, sentNanos);
-                    return echo;
+                    Echo response = Echo.parse(bytes);
+                    heard.put(peer, new Heard(response, context.clock().nanos(), committed - response.durableIndex()));
+                    slowLeaderDetector.onHeartbeatResponse(peer, sentNanos);
+                    return response;
                 });
     }
 }

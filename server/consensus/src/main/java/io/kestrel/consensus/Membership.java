@@ -2,8 +2,8 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.Pulse.Echo;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
-import io.kestrel.consensus.raft.Services;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -38,23 +38,23 @@ final class Membership {
         TRANSFER
     }
 
-    private final Context context;
+    private final VoterContext context;
     private final Raft raft;
-    private final Canvass canvass;
+    private final Canvass preVote;
     private final Supplier<@Nullable Leadership> leadership;
     private final AtomicBoolean changing = new AtomicBoolean();
 
-    Membership(Context context, Raft raft, Canvass canvass, Supplier<@Nullable Leadership> leadership) {
+    Membership(VoterContext context, Raft raft, Canvass preVote, Supplier<@Nullable Leadership> leadership) {
         this.context = context;
         this.raft = raft;
-        this.canvass = canvass;
+        this.preVote = preVote;
         this.leadership = leadership;
     }
 
     void serve() {
-        context.network().serveWithinHistory(Services.MEMBERSHIP, request -> {
+        context.network().serveWithinHistory(ConsensusServices.MEMBERSHIP, request -> {
             Decoder in = new Decoder(request);
-            return Outcome.of(() -> lead(in.choice(Change.values()), in.text(), in.text()), context.pool());
+            return AdminReply.of(() -> lead(in.choice(Change.values()), in.text(), in.text()), context.pool());
         });
     }
 
@@ -66,9 +66,10 @@ final class Membership {
             lead(change, id, address);
         } else {
             byte[] request = new Encoder().choice(change).text(id).text(address).toBytes();
-            Outcome.await(
+            AdminReply.await(
                     leader,
-                    context.network().call(leaderAddress, Lane.CALLS, Services.MEMBERSHIP, request, FORWARD_LIMIT));
+                    context.network()
+                            .call(leaderAddress, Lane.CALLS, ConsensusServices.MEMBERSHIP, request, FORWARD_LIMIT));
         }
     }
 
@@ -123,7 +124,7 @@ final class Membership {
     }
 
     private void requireRunning(String id, String address) {
-        Report report = canvass.askAt(address)
+        Report report = preVote.askAt(address)
                 .exceptionally(failure -> {
                     throw Raft.unavailable(
                             "%s must be running before it is added, on an empty folder and with this cluster's name (%s)"
@@ -139,15 +140,17 @@ final class Membership {
     /** It must be confirmed before it gets a vote: until then it would raise the majority and add nothing to it. */
     private void awaitCaughtUp(Leadership leader, String id, long index) {
         while (true) {
-            boolean answers = context.await(SILENCE_LIMIT, () -> !leader.isCurrent() || leader.recentEcho(id) != null);
+            boolean answers =
+                    context.await(SILENCE_LIMIT, () -> !leader.isCurrent() || leader.recentResponse(id) != null);
             if (!leader.isCurrent())
                 throw Raft.unavailable("the leader changed while " + id + " was catching up; add it again");
             if (!answers) throw Raft.unavailable(id + " stopped answering while it was catching up; add it again");
-            Echo echo = leader.recentEcho(id);
-            if (echo != null && echo.health() == Health.STALLED)
+            Echo response = leader.recentResponse(id);
+            if (response != null && response.health() == Health.STALLED)
                 throw Raft.unavailable(id + "'s disk is stalled or full");
-            if (echo != null && echo.credentials().standing() == Standing.CONFIRMED && echo.durableIndex() >= index)
-                return;
+            if (response != null
+                    && response.incarnation().standing() == Standing.CONFIRMED
+                    && response.durableIndex() >= index) return;
             LockSupport.parkNanos(POLL.toNanos());
         }
     }
@@ -180,7 +183,7 @@ final class Membership {
         if (voters.size() == 1) throw invalid(context.id() + " is the only voter");
         Supplier<@Nullable String> choice =
                 () -> id.isEmpty() ? leader.bestSuccessor() : leader.couldLead(id) ? id : null;
-        // What the leader knows of a voter is a pulse old, and that voter may have just become ready.
+        // What the leader knows of a voter is a heartbeat old, and that voter may have just become ready.
         context.await(context.options().electionTimeout(), () -> choice.get() != null);
         String successor = choice.get();
         if (successor == null)

@@ -1,6 +1,6 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 
@@ -12,9 +12,9 @@ import io.kestrel.consensus.wire.Encoder;
 record Pulse(String leader, String addressee, long term, long commitIndex) {
     /** @param wellPlaced whether a quorum answers this follower promptly */
     record Echo(
-            Credentials credentials, long term, long durableIndex, Health health, boolean wellPlaced, long awakeNanos) {
+            Incarnation incarnation, long term, long durableIndex, Health health, boolean wellPlaced, long awakeNanos) {
         byte[] toBytes() {
-            return credentials
+            return incarnation
                     .writeTo(new Encoder())
                     .number(term)
                     .number(durableIndex)
@@ -27,7 +27,7 @@ record Pulse(String leader, String addressee, long term, long commitIndex) {
         static Echo parse(byte[] bytes) {
             Decoder in = new Decoder(bytes);
             return new Echo(
-                    Credentials.readFrom(in),
+                    Incarnation.readFrom(in),
                     in.number(),
                     in.number(),
                     in.choice(Health.values()),

@@ -1,6 +1,6 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Report(
         String id,
-        Credentials credentials,
+        Incarnation incarnation,
         @Nullable UUID history,
         Map<String, String> founders,
         long term,
@@ -30,11 +30,11 @@ record Report(
         Health health,
         long startedMillis) {
     Standing standing() {
-        return credentials.standing();
+        return incarnation.standing();
     }
 
     byte[] toBytes() {
-        Encoder out = credentials
+        Encoder out = incarnation
                 .writeTo(new Encoder().text(id))
                 .optionalUuid(history)
                 .textMap(founders);
@@ -51,7 +51,7 @@ record Report(
         Decoder in = new Decoder(bytes);
         return new Report(
                 in.text(),
-                Credentials.readFrom(in),
+                Incarnation.readFrom(in),
                 in.optionalUuid(),
                 in.textMap(),
                 in.number(),

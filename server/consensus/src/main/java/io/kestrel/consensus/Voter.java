@@ -6,9 +6,10 @@ import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Barrier;
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
@@ -41,11 +42,11 @@ import org.slf4j.LoggerFactory;
 final class Voter implements Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
-    private final Context context;
+    private final VoterContext context;
     private final DataFolder folder;
     private final SegmentLog log;
-    private final Supervisor supervisor;
-    private final Hindrance hindrance;
+    private final ConsensusTicker ticker;
+    private final NotReadyReason notReadyReason;
     private final AtomicBoolean retired = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -58,27 +59,27 @@ final class Voter implements Consensus {
         folder.recover(log);
         Identity identity = folder.identity();
         boolean whole = identity != null && folder.history() != null && !identity.lostData();
-        AwakeClock clock = new AwakeClock();
+        PauseAwareClock clock = new PauseAwareClock();
         Quorum quorum = options.rollbackTolerance().isPresent()
                 ? new Quorum(options.rollbackTolerance().getAsInt())
                 : Quorum.LARGEST_MINORITY;
-        var credentials =
-                new Credentials(new SecureRandom().nextLong(), whole ? Standing.UNCONFIRMED : Standing.LOST_DATA);
-        context = new Context(
+        var incarnation =
+                new Incarnation(new SecureRandom().nextLong(), whole ? Standing.UNCONFIRMED : Standing.LOST_DATA);
+        context = new VoterContext(
                 id,
                 options,
                 quorum,
                 network,
                 new AddressBook(options.voters(), folder.bootCheckpoint().addresses()),
                 format,
-                new Self(log, options.diskStallLimit(), new Rejoin<>(id, credentials, quorum)),
+                new LocalVoterState(log, options.diskStallLimit(), new Rejoin<>(id, incarnation, quorum)),
                 clock,
                 new LeaderWatch(options.electionTimeout(), clock::nanos),
                 newPool(id));
-        supervisor = new Supervisor(context, folder, log, onFatal);
-        hindrance = new Hindrance(this, context, supervisor);
+        ticker = new ConsensusTicker(context, folder, log, onFatal);
+        notReadyReason = new NotReadyReason(this, context, ticker);
         this.log = log;
-        log.witnessEveryWriteWhile(supervisor::toleratesNoRollback);
+        log.witnessEveryWriteWhile(ticker::toleratesNoRollback);
     }
 
     /** Never shut down, so that a late callback still runs. Its threads end when idle. */
@@ -98,14 +99,14 @@ final class Voter implements Consensus {
     }
 
     @Override
-    public void start(Listener listener) {
-        supervisor.start(listener);
-        Thread.ofVirtual().name(context.id() + "-waiting").start(hindrance::logThoseThatLast);
+    public void start(CommitListener listener) {
+        ticker.start(listener);
+        Thread.ofVirtual().name(context.id() + "-waiting").start(notReadyReason::logThoseThatLast);
     }
 
     @Override
     public void propose(long term, byte[] batch, Runnable onDropped) {
-        Raft raft = supervisor.raft();
+        Raft raft = ticker.raft();
         if (raft == null) context.pool().execute(onDropped);
         else raft.propose(term, batch, onDropped);
     }
@@ -117,13 +118,13 @@ final class Voter implements Consensus {
 
     @Override
     public CompletableFuture<Long> barrier(long term) {
-        Raft raft = supervisor.raft();
+        Raft raft = ticker.raft();
         return raft == null ? notLeading() : raft.propose(term, Barrier.PLAIN);
     }
 
     @Override
     public CompletableFuture<Long> confirmLeadership() {
-        Leadership leadership = supervisor.leadership();
+        Leadership leadership = ticker.leadership();
         return leadership == null ? notLeading() : leadership.confirm();
     }
 
@@ -137,42 +138,42 @@ final class Voter implements Consensus {
     /** Null until it has started. */
     @Nullable
     Raft raft() {
-        return supervisor.raft();
+        return ticker.raft();
     }
 
     boolean isVoter() {
-        Raft raft = supervisor.raft();
-        return raft != null && !supervisor.isRemoved() && raft.recentVoters().contains(context.id());
+        Raft raft = ticker.raft();
+        return raft != null && !ticker.isRemoved() && raft.recentVoters().contains(context.id());
     }
 
     @Override
     public long durableIndex() {
-        Raft raft = supervisor.raft();
+        Raft raft = ticker.raft();
         return raft == null ? bootIndex() : raft.durableIndex();
     }
 
     @Override
     public long entriesBehind() {
-        Raft raft = supervisor.raft();
+        Raft raft = ticker.raft();
         return raft == null ? 0 : raft.entriesBehind();
     }
 
     @Override
     public NodeStatus.Role role() {
-        Raft raft = supervisor.raft();
-        if (supervisor.leadership() != null) return NodeStatus.Role.LEADER;
+        Raft raft = ticker.raft();
+        if (ticker.leadership() != null) return NodeStatus.Role.LEADER;
         return raft != null && raft.isCandidate() ? NodeStatus.Role.CANDIDATE : NodeStatus.Role.FOLLOWER;
     }
 
     @Override
     public long term() {
-        Raft raft = supervisor.raft();
+        Raft raft = ticker.raft();
         return raft == null ? folder.bootVote().term() : raft.term();
     }
 
     @Override
     public @Nullable Member leader() {
-        if (supervisor.leadership() != null) return member(context.id());
+        if (ticker.leadership() != null) return member(context.id());
         String leader = context.watch().leader();
         return leader == null
                         || leader.equals(context.id())
@@ -188,7 +189,7 @@ final class Voter implements Consensus {
 
     @Override
     public boolean expectsToLead() {
-        return supervisor.raft() instanceof Raft raft && (raft.isCandidate() || raft.isInOffice());
+        return ticker.raft() instanceof Raft raft && (raft.isCandidate() || raft.isInOffice());
     }
 
     @Override
@@ -198,7 +199,7 @@ final class Voter implements Consensus {
 
     /** Until the log says who votes, the command line does. */
     Voters voters() {
-        Raft raft = supervisor.raft();
+        Raft raft = ticker.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
     }
@@ -221,7 +222,7 @@ final class Voter implements Consensus {
 
     @Override
     public @Nullable String waitingFor() {
-        return hindrance.describe();
+        return notReadyReason.describe();
     }
 
     @Override
@@ -232,10 +233,10 @@ final class Voter implements Consensus {
         details.put(
                 "rollbackTolerance",
                 context.quorum().toleranceAmong(voters().current().size()));
-        details.put("voterVersions", supervisor.formatUpgrade().details(voters().all()));
+        details.put("voterVersions", ticker.formatUpgrade().details(voters().all()));
         details.put("bootIndex", bootIndex());
         details.put("filesSetAside", folder.setAsideAtStart());
-        Raft raft = supervisor.raft();
+        Raft raft = ticker.raft();
         if (raft != null) {
             details.put("lastIndex", raft.lastIndex());
             details.put("commitIndex", raft.commitIndex());
@@ -247,7 +248,7 @@ final class Voter implements Consensus {
 
     @Override
     public CompletableFuture<UUID> found() {
-        return CompletableFuture.supplyAsync(supervisor.founding()::found, context.pool());
+        return CompletableFuture.supplyAsync(ticker.bootstrap()::found, context.pool());
     }
 
     @Override
@@ -266,7 +267,7 @@ final class Voter implements Consensus {
     }
 
     private CompletableFuture<Void> change(Change change, String id, String address) {
-        Membership membership = supervisor.membership();
+        Membership membership = ticker.membership();
         return membership == null
                 ? notLeading()
                 : CompletableFuture.runAsync(() -> membership.request(change, id, address), context.pool());
@@ -280,7 +281,7 @@ final class Voter implements Consensus {
         }
         if (context.self().standing() == Standing.LOST_DATA && !acceptLoss) {
             String risk =
-                    Diagnosis.riskOfVouching(supervisor.report(), log.head().position(), supervisor.peers(), voters());
+                    NotReadyMessages.riskOfVouching(ticker.report(), log.head().position(), ticker.peers(), voters());
             return CompletableFuture.failedFuture(InvalidRequestException.malformed("acceptLoss", risk));
         }
         LOG.warn(
@@ -300,8 +301,8 @@ final class Voter implements Consensus {
     @Override
     public void retire() {
         if (!retired.compareAndSet(false, true)) return;
-        Leadership leadership = supervisor.leadership();
-        String successor = leadership == null || supervisor.hasFailed() ? null : leadership.bestSuccessor();
+        Leadership leadership = ticker.leadership();
+        String successor = leadership == null || ticker.hasFailed() ? null : leadership.bestSuccessor();
         if (leadership != null && successor != null) {
             // If this fails, the others notice the closed connection and elect one of themselves.
             CompletableFuture.supplyAsync(() -> leadership.handOverTo(successor), context.pool())
@@ -316,7 +317,7 @@ final class Voter implements Consensus {
     public void close() {
         if (!closed.compareAndSet(false, true)) return;
         retire();
-        supervisor.stop();
+        ticker.stop();
     }
 
     private static <T> CompletableFuture<T> notLeading() {

@@ -3,7 +3,7 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
@@ -99,9 +99,9 @@ class FailoverTest {
 
     private static Report doubter(String id, long startedMillis) {
         var voters = Voters.of(List.of("n1", "n2", "n3"));
-        var credentials = new Credentials(1, Standing.CONFIRMED);
+        var incarnation = new Incarnation(1, Standing.CONFIRMED);
         return new Report(
-                id, credentials, null, Map.of(), 1, new LogPoint(1, 1), voters, "", true, Health.FIT, startedMillis);
+                id, incarnation, null, Map.of(), 1, new LogPoint(1, 1), voters, "", true, Health.FIT, startedMillis);
     }
 
     @Test
@@ -119,7 +119,7 @@ class FailoverTest {
     }
 
     @Test
-    void aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer() {
+    void aVoterThatMissedAHeartbeatIsConfirmedWithoutWaitingForATimer() {
         try (var cluster = new TestCluster(directory, 3)) {
             cluster.tuning = options -> options.withElectionTimeout(NEVER);
             TestNode leader = cluster.startAndFound().leader();

@@ -8,7 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ByteString;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -25,10 +25,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MessageFuzzTest {
-    private static final Credentials CREDENTIALS = new Credentials(7, Standing.VOUCHED);
-    private static final Report REPORT = new Report(
+    private static final Incarnation INCARNATION = new Incarnation(7, Standing.VOUCHED);
+    private static final Report PEER_STATUS = new Report(
             "n9",
-            CREDENTIALS,
+            INCARNATION,
             new UUID(1, 2),
             Map.of("n1", "a:1"),
             3,
@@ -58,9 +58,9 @@ class MessageFuzzTest {
 
     @Test
     void aMangledMessageIsReadOrRefusedAndNothingElse() {
-        fuzz(REPORT, Report::toBytes, Report::parse);
+        fuzz(PEER_STATUS, Report::toBytes, Report::parse);
         fuzz(new Pulse("n1", "n2", 3, 4), Pulse::toBytes, Pulse::parse);
-        fuzz(new Pulse.Echo(CREDENTIALS, 3, 4, Health.STALLED, true, 5), Pulse.Echo::toBytes, Pulse.Echo::parse);
+        fuzz(new Pulse.Echo(INCARNATION, 3, 4, Health.STALLED, true, 5), Pulse.Echo::toBytes, Pulse.Echo::parse);
     }
 
     /** Raft trusts its peers' terms, so a mangled request may well depose the leader. It must not stop the node. */
@@ -86,7 +86,7 @@ class MessageFuzzTest {
                     .setData(ByteString.copyFromUtf8("abc"))
                     .build()
                     .toByteArray();
-            List<byte[]> samples = List.of(entries, REPORT.toBytes(), new Pulse("n9", "n1", 0, 1).toBytes());
+            List<byte[]> samples = List.of(entries, PEER_STATUS.toBytes(), new Pulse("n9", "n1", 0, 1).toBytes());
 
             for (int seed = 0; seed < 6000; seed++) {
                 byte[] request = Mutations.of(samples.get(seed % samples.size()), seed);

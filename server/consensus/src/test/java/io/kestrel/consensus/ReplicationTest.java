@@ -3,8 +3,8 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.kestrel.consensus.raft.Services;
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.disks.FaultyDisk;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
@@ -91,13 +91,13 @@ class SafetyChecksTest {
         Eventually.until("an answer", () -> {
             reply.set(Eventually.result(candidate
                     .network()
-                    .call(voter.address, Services.VOTE, request, Eventually.LIMIT)
+                    .call(voter.address, ConsensusServices.VOTE, request, Eventually.LIMIT)
                     .exceptionally(_ -> new byte[0])));
             return Objects.requireNonNull(reply.get()).length > 0;
         });
         byte[] bytes = Objects.requireNonNull(reply.get());
         return RequestVoteResponse.parser()
-                .parseFrom(bytes, Credentials.BYTES, bytes.length - Credentials.BYTES)
+                .parseFrom(bytes, Incarnation.BYTES, bytes.length - Incarnation.BYTES)
                 .getGranted();
     }
 
@@ -135,7 +135,7 @@ class SafetyChecksTest {
             cluster.commit("a");
             TestNode old = cluster.leader();
             List<TestNode> rest = cluster.others(old);
-            rest.forEach(node -> node.network().stopServing(Services.ENTRIES));
+            rest.forEach(node -> node.network().stopServing(ConsensusServices.ENTRIES));
             old.kill();
 
             cluster.await(

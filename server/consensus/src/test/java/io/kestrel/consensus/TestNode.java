@@ -5,12 +5,13 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Versions;
+import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.Raft;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.EncodedAppend;
-import io.kestrel.log.LogOptions;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class TestNode {
     private record Running(SegmentLog log, PeerNetwork network, Consensus consensus, Applied applied) {}
 
-    static final class Applied implements Listener {
+    static final class Applied implements CommitListener {
         final List<String> keys = new CopyOnWriteArrayList<>();
         final List<Long> indexes = Collections.synchronizedList(new ArrayList<>());
         volatile ChainHead head;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.peer.Versions;
-import io.kestrel.log.EntryFormat;
-import io.kestrel.log.NewerFormatException;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.NewerFormatException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

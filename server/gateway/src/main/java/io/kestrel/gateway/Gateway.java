@@ -1,16 +1,16 @@
 package io.kestrel.gateway;
 
+import io.kestrel.gateway.access.AccessControl;
 import io.kestrel.gateway.access.AuditLog;
-import io.kestrel.gateway.access.Entrance;
-import io.kestrel.gateway.access.Lobby;
+import io.kestrel.gateway.access.PreAuthLimiter;
 import io.kestrel.gateway.access.SiteCheck;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Transport;
 import io.kestrel.gateway.grpc.GrpcServer;
 import io.kestrel.gateway.http.HttpServer;
 import io.kestrel.gateway.umadb.UmaService;
-import io.kestrel.node.Administration;
-import io.kestrel.node.EventStore;
+import io.kestrel.node.api.Administration;
+import io.kestrel.node.api.EventStore;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -40,8 +40,8 @@ public final class Gateway implements AutoCloseable {
         var httpLoops = new Transport("kestrel-http", options.httpLoops());
         var transports = List.of(grpcLoops, httpLoops);
         var admission = new AdmissionControl(store, options.bytesInFlight());
-        var entrance = new Entrance(
-                new Lobby(Transport.mostConnections(), options.bytesInFlight()),
+        var accessControl = new AccessControl(
+                new PreAuthLimiter(Transport.mostConnections(), options.bytesInFlight()),
                 options.tls(),
                 options.tokens(),
                 new SiteCheck(options.hostNames(), options.tokens()),
@@ -49,12 +49,12 @@ public final class Gateway implements AutoCloseable {
         GrpcServer grpc = null;
         try {
             grpc = GrpcServer.open(
-                    options.grpc(), grpcLoops, entrance, admission, administration, UmaService.bind(admission));
+                    options.grpc(), grpcLoops, accessControl, admission, administration, UmaService.bind(admission));
             return new Gateway(
                     transports,
                     admission,
                     grpc,
-                    HttpServer.open(options.http(), httpLoops, entrance, admission, administration));
+                    HttpServer.open(options.http(), httpLoops, accessControl, admission, administration));
         } catch (RuntimeException e) {
             if (grpc != null) grpc.close();
             transports.forEach(Transport::close);

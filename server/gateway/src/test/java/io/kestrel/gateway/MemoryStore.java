@@ -20,12 +20,12 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
-import io.kestrel.node.Administration;
-import io.kestrel.node.Caller;
-import io.kestrel.node.EventStore;
-import io.kestrel.node.Presence;
-import io.kestrel.node.Snapshot;
-import io.kestrel.node.Subscription;
+import io.kestrel.node.api.Administration;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.PingResponse;
+import io.kestrel.node.api.Snapshot;
+import io.kestrel.node.api.Subscription;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -153,8 +153,8 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public Presence presence() {
-        return new Presence(SELF.id(), ready, leader.equals(SELF), 3);
+    public PingResponse presence() {
+        return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3);
     }
 
     @Override

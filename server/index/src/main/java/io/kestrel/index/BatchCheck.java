@@ -1,6 +1,8 @@
 package io.kestrel.index;
 
-import io.kestrel.log.Batch;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Query;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -2,8 +2,24 @@ package io.kestrel.index;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.flush.Flusher;
+import io.kestrel.index.flush.MemtableWriter;
+import io.kestrel.index.memtable.MemtableList;
+import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.index.memtable.RecentKeyFilter;
+import io.kestrel.index.query.LayeredView;
+import io.kestrel.index.rocks.IndexFolder;
+import io.kestrel.index.rocks.IndexScrubber;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +39,7 @@ public final class EventIndex implements AutoCloseable {
     private final IndexStore database;
     private final IndexFiles files;
     private final TypeCodes typeCodes;
-    private final Memory memory;
+    private final MemtableList memory;
     private final Flusher flusher;
     private final long originPosition;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -32,15 +48,15 @@ public final class EventIndex implements AutoCloseable {
         this.database = database;
         this.files = new IndexFiles(database, options, origin.position());
         this.originPosition = origin.position();
-        Checkpoint checkpoint = Objects.requireNonNullElse(files.checkpoint(), new Checkpoint(origin, 0));
+        IndexCheckpoint checkpoint = Objects.requireNonNullElse(files.checkpoint(), new IndexCheckpoint(origin, 0));
         this.typeCodes = files.typeCodes(checkpoint.typeCodesAssigned());
-        KeyHorizon horizon = files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
-        this.memory = new Memory(options, checkpoint.head(), typeCodes, horizon, database::requireSound);
+        RecentKeyFilter horizon = files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
+        this.memory = new MemtableList(options, checkpoint.head(), typeCodes, horizon, database::requireSound);
         this.flusher = new Flusher(
                 database,
                 files,
                 memory,
-                new PartWriter(database, files, typeCodes, options),
+                new MemtableWriter(database, files, typeCodes, options),
                 options,
                 logDurableThrough,
                 originPosition);
@@ -68,10 +84,10 @@ public final class EventIndex implements AutoCloseable {
     static EventIndex openWithoutFlushing(
             Path folder, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         IndexFolder.prepare(folder);
-        return openWithoutFlushing(new Database(folder, options), options, logDurableThrough, origin);
+        return openWithoutFlushing(new RocksStore(folder, options), options, logDurableThrough, origin);
     }
 
-    static EventIndex openWithoutFlushing(
+    public static EventIndex openWithoutFlushing(
             IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         try {
             return new EventIndex(database, options, logDurableThrough, origin);
@@ -88,7 +104,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** What is wrong with each damaged file of a closed index. Changes nothing. */
     public static List<String> damagedFiles(Path folder) {
-        return Scrubber.damagedFilesIn(folder);
+        return IndexScrubber.damagedFilesIn(folder);
     }
 
     /** Deletes a closed index, so that the next open starts empty. A crash half way leaves no half index. */
@@ -126,7 +142,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** The index as of its present head. */
     public IndexView view() {
-        return new View(memory.head().position(), originPosition, memory, files, typeCodes);
+        return new LayeredView(memory.head().position(), originPosition, memory, files, typeCodes);
     }
 
     /** The position through which the files reach: what a restart would not have to replay. */
@@ -189,11 +205,11 @@ public final class EventIndex implements AutoCloseable {
         }
     }
 
-    Flusher flusher() {
+    public Flusher flusher() {
         return flusher;
     }
 
-    IndexStore database() {
+    public IndexStore database() {
         return database;
     }
 }

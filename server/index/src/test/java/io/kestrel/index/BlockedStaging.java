@@ -1,5 +1,6 @@
 package io.kestrel.index;
 
+import io.kestrel.index.rocks.IndexFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

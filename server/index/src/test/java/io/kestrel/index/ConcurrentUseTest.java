@@ -3,8 +3,10 @@ package io.kestrel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.IndexClosedException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +43,7 @@ class ConcurrentUseTest {
     }
 
     @Test
-    void readersNeverMissOrDoubleCountWhilePartsMoveToTheFiles() {
+    void readersNeverMissOrDoubleCountWhileMemtablesMoveToTheFiles() {
         try (var index = EventIndex.open(
                 folder, IndexOptions.TINY.withMemoryBytes(256 << 10).withThreads(3), () -> Long.MAX_VALUE)) {
             var done = new AtomicBoolean();

@@ -3,8 +3,12 @@ package io.kestrel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.rocks.IndexScrubber;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.io.IOException;
@@ -62,7 +66,7 @@ class DamageTest {
     @Test
     void aScrubFindsDamageBehindTheCacheAndNothingIsAnsweredAfterwards() throws IOException {
         try (var index = open(sound())) {
-            ((Database) index.database()).call(rocks -> {
+            ((RocksStore) index.database()).call(rocks -> {
                 rocks.pauseBackgroundWork();
                 return true;
             });
@@ -90,13 +94,13 @@ class DamageTest {
         try (var index = EventIndex.open(folder, options, () -> Long.MAX_VALUE)) {
             index.add(history.batches.getFirst());
         }
-        assertThat(Scrubber.damagedFilesIn(folder)).isEmpty();
+        assertThat(IndexScrubber.damagedFilesIn(folder)).isEmpty();
         Path table = files(folder, ".sst").getLast();
 
         var unnoticed = new ArrayList<Integer>();
         for (int offset = 0; offset < Files.size(table); offset++) {
             flipBit(table, offset);
-            if (Scrubber.damagedFilesIn(folder).isEmpty()) unnoticed.add(offset);
+            if (IndexScrubber.damagedFilesIn(folder).isEmpty()) unnoticed.add(offset);
             flipBit(table, offset);
         }
 

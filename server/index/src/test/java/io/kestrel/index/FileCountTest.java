@@ -2,7 +2,9 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;

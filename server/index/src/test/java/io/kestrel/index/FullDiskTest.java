@@ -3,7 +3,8 @@ package io.kestrel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.log.batch.ChainHead;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

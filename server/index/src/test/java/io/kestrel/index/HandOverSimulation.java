@@ -2,9 +2,15 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHash;
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,7 +97,7 @@ final class HandOverSimulation implements AutoCloseable {
         else if (choice < 96) failToFlush();
         else if (choice < 98) crash();
         else views.add(index.view());
-        if (random.nextInt(3) == 0) index.flusher().loadSeenTerms(1 << random.nextInt(11));
+        if (random.nextInt(3) == 0) index.flusher().loadTermBloomFilter(1 << random.nextInt(11));
         if (random.nextInt(8) == 0) sweep();
 
         traffic.interrogate(index.view(), history);

@@ -2,6 +2,10 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.rocks.IndexFolder;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.RocksStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +68,7 @@ class HandOverSimulationTest {
         @Override
         public IndexStore open(IndexOptions options) {
             IndexFolder.prepare(folder);
-            return new Database(folder, options);
+            return new RocksStore(folder, options);
         }
 
         @Override

@@ -1,8 +1,9 @@
 package io.kestrel.index;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.EncodedAppend;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A log in a list, which answers every question by a plain scan. */
-final class History {
+public final class History {
     final ChainHead origin;
     final List<Batch> batches = new ArrayList<>();
     final List<String> keys = new ArrayList<>();
@@ -21,7 +22,7 @@ final class History {
     private final List<Event> events = new ArrayList<>();
     private final Map<String, KeyRange> ranges = new HashMap<>();
 
-    History(ChainHead origin) {
+    public History(ChainHead origin) {
         this.origin = origin;
     }
 
@@ -29,7 +30,7 @@ final class History {
         return batches.isEmpty() ? origin : batches.getLast().head();
     }
 
-    Batch append(String key, Event... appended) {
+    public Batch append(String key, Event... appended) {
         return commit(Map.of(key, List.of(appended)));
     }
 

@@ -2,8 +2,9 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

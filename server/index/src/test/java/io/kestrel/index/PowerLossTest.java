@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.disks.NativePowerCut;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -47,10 +50,10 @@ class PowerLossTest {
         long after;
         try (var index = open(folder)) {
             pauseCompaction(index);
-            flushParts(index, 2);
+            flushMemtables(index, 2);
             before = index.flushedThrough();
             syncedBytes = (int) Files.size(manifestIn(folder));
-            flushParts(index, 1);
+            flushMemtables(index, 1);
             after = index.flushedThrough();
             image = copyOf(folder, "image");
             index.close(false);
@@ -77,7 +80,7 @@ class PowerLossTest {
             int withinAPage = 0;
             for (boolean crossesAPage = false; !crossesAPage; ) {
                 long before = index.flushedThrough();
-                flushParts(index, 1);
+                flushMemtables(index, 1);
                 int start = lastRecordIn(folder);
                 int last = (int) Files.size(manifestIn(folder)) - 1;
                 crossesAPage = start / PAGE_BYTES != last / PAGE_BYTES;
@@ -102,8 +105,8 @@ class PowerLossTest {
         Path folder = root.resolve("index");
         try (var index = open(folder)) {
             do {
-                flushParts(index, 2);
-                ((Database) index.database()).call(rocks -> {
+                flushMemtables(index, 2);
+                ((RocksStore) index.database()).call(rocks -> {
                     rocks.compactRange();
                     return true;
                 });
@@ -127,7 +130,7 @@ class PowerLossTest {
         try (var index = open(folder)) {
             pauseCompaction(index);
             for (int flush = 0; flush < ends.length; flush++) {
-                flushParts(index, 1);
+                flushMemtables(index, 1);
                 ends[flush] = (int) Files.size(manifestIn(folder));
             }
             image = copyOf(folder, "image");
@@ -147,9 +150,9 @@ class PowerLossTest {
         int rebuilt = 0;
         for (int cut = 0; cut < 40; cut++) {
             try (var index = open(folder)) {
-                flushParts(index, 1 + random.nextInt(3));
+                flushMemtables(index, 1 + random.nextInt(3));
                 for (Path file : filesIn(folder)) age(file);
-                flushParts(index, 1);
+                flushMemtables(index, 1);
                 index.close(false);
             }
             int harmed = NativePowerCut.apply(folder, Instant.EPOCH, random);
@@ -194,14 +197,14 @@ class PowerLossTest {
     }
 
     private static void pauseCompaction(EventIndex index) {
-        ((Database) index.database()).call(rocks -> {
+        ((RocksStore) index.database()).call(rocks -> {
             rocks.pauseBackgroundWork();
             return true;
         });
     }
 
-    private void flushParts(EventIndex index, int parts) {
-        for (int flushed = 0; flushed < parts; ) {
+    private void flushMemtables(EventIndex index, int memtables) {
+        for (int flushed = 0; flushed < memtables; ) {
             if (index.head().equals(history.head())) traffic.commitTo(history);
             index.add(history.after(index.head()).getFirst());
             if (index.flusher().flushOne(random)) flushed++;

@@ -2,7 +2,8 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.Batch;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;

@@ -2,7 +2,12 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.nio.file.Path;

@@ -2,6 +2,11 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.SortedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** An index's files in a sorted map, which outlives each {@link IndexStore} opened on it. It is as strict as RocksDB about order. */
-final class SimulatedFiles implements HandOverSimulation.Medium {
+public final class SimulatedFiles implements HandOverSimulation.Medium {
     @SuppressWarnings("ArrayRecordComponent")
     private record Change(byte[] key, byte[] value, boolean appends) {}
 
@@ -29,7 +34,7 @@ final class SimulatedFiles implements HandOverSimulation.Medium {
     private boolean failsTheNextScan;
 
     /** A passing shortage, which is no damage. */
-    void failTheNextScan() {
+    public void failTheNextScan() {
         failsTheNextScan = true;
     }
 
@@ -53,7 +58,7 @@ final class SimulatedFiles implements HandOverSimulation.Medium {
 
     @Override
     public void leaveAHalfWrittenFile(int bytes) {
-        newFiles.put("postings-0.sst", List.of(new Change(Checkpoint.KEY, new byte[bytes], false)));
+        newFiles.put("postings-0.sst", List.of(new Change(IndexCheckpoint.key(), new byte[bytes], false)));
     }
 
     private void apply(Change change) {

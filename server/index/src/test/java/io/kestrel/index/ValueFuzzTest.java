@@ -3,8 +3,13 @@ package io.kestrel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.disks.Mutations;
-import io.kestrel.log.ChainHash;
-import io.kestrel.log.ChainHead;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.TailCompactionMark;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -23,8 +28,8 @@ class ValueFuzzTest {
         for (int step = 1; step < 10; step++) block.add(40L * step).add(step % 3);
 
         fuzz(block.take(), value -> PostingBlock.decode(value, false));
-        fuzz(new Checkpoint(new ChainHead(7, new ChainHash(1, -2), 3), 4).encode(), Checkpoint::decode);
-        fuzz(new SweepMark(7, new byte[] {1, 2}).encode(), SweepMark::decode);
+        fuzz(new IndexCheckpoint(new ChainHead(7, new ChainHash(1, -2), 3), 4).encode(), IndexCheckpoint::decode);
+        fuzz(new TailCompactionMark(7, new byte[] {1, 2}).encode(), TailCompactionMark::decode);
     }
 
     private static void fuzz(byte[] value, Consumer<byte[]> decoder) {

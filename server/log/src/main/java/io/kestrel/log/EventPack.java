@@ -1,5 +1,8 @@
 package io.kestrel.log;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.FieldReader;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.StoredEvent;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package io.kestrel.log;
 
+import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

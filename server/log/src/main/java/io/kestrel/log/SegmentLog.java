@@ -1,5 +1,25 @@
 package io.kestrel.log;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.read.BatchCursor;
+import io.kestrel.log.read.LogReader;
+import io.kestrel.log.read.SequentialReadDetector;
+import io.kestrel.log.repair.LogRepair;
+import io.kestrel.log.repair.RecoveryResult;
+import io.kestrel.log.repair.RedoRecord;
+import io.kestrel.log.repair.TailRecovery;
+import io.kestrel.log.segment.DamageList;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.write.DataLossMarker;
+import io.kestrel.log.write.DiskReserve;
+import io.kestrel.log.write.LogWriter;
+import io.kestrel.log.write.SyncMark;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,35 +46,35 @@ public final class SegmentLog implements AutoCloseable {
     private static final long UPKEEP_MILLIS = 250;
     private static final int MOST_READERS_IN_ORDER = 16;
 
-    private final Catalog catalog;
+    private final SegmentCatalog catalog;
     private final DamageList damage = new DamageList();
-    private final Trails trails;
+    private final SequentialReadDetector sequentialReads;
     private final LogReader reader;
     private final LogWriter writer;
     private final LogRepair repair;
-    private final Room room;
+    private final DiskReserve room;
     private final SyncMark mark;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final CompletableFuture<Throwable> backgroundFailure = new CompletableFuture<>();
     private final Thread upkeep;
-    private volatile Recovery recovery;
+    private volatile RecoveryResult recovery;
 
     private SegmentLog(Path directory, LogOptions options, SyncMark mark) throws IOException {
         this.mark = mark;
-        new Redo(directory).finishAnyBegun();
+        new RedoRecord(directory).finishAnyBegun();
         var tail = new TailRecovery(directory, options.origin());
-        room = new Room(directory, options);
+        room = new DiskReserve(directory, options);
         recovery = tail.carryOut(mark, room);
         room.check();
 
         if (tail.hasHoles) damage.add(tail.table.segment());
         damage.noteBreak(tail.brokenAtIndex);
         int readersInOrder = Math.clamp(options.openFiles() / 8, 1, MOST_READERS_IN_ORDER);
-        catalog = new Catalog(
+        catalog = new SegmentCatalog(
                 directory, Math.max(2, options.openFiles() - readersInOrder), tail.segments, tail.table, tail.tip);
-        trails = new Trails(catalog, readersInOrder);
-        reader = new LogReader(catalog, trails, damage, options.origin());
-        reader.sealWalk.confirmTheFile();
+        sequentialReads = new SequentialReadDetector(catalog, readersInOrder);
+        reader = new LogReader(catalog, sequentialReads, damage, options.origin());
+        reader.digestResolver.confirmTheFile();
         writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
@@ -84,15 +104,15 @@ public final class SegmentLog implements AutoCloseable {
     }
 
     /** A loss is reported after every restart, until {@link #forgetLoss}. */
-    public Recovery recovery() {
+    public RecoveryResult recovery() {
         return recovery;
     }
 
     /** Call once the loss has been made good, or has been recorded elsewhere. */
     public void forgetLoss() {
         try {
-            new LossNote(catalog.directory).clear();
-            recovery = new Recovery(0, recovery.tornBytes());
+            new DataLossMarker(catalog.directory).clear();
+            recovery = new RecoveryResult(0, recovery.tornBytes());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write in " + catalog.directory, e);
         }
@@ -121,7 +141,7 @@ public final class SegmentLog implements AutoCloseable {
         if (index >= lastIndex()) return;
         writer.truncateAfter(index, true);
         damage.forgetBreakAfter(index);
-        recovery = new Recovery(new LossNote(catalog.directory).read(), recovery.tornBytes());
+        recovery = new RecoveryResult(new DataLossMarker(catalog.directory).read(), recovery.tornBytes());
     }
 
     /** The last synced entry, or 0. */
@@ -194,7 +214,7 @@ public final class SegmentLog implements AutoCloseable {
     public void close() {
         closed.countDown();
         try (var _ = catalog.files;
-                trails;
+                sequentialReads;
                 writer) {
             if (upkeep.isAlive()) upkeep.join();
         } catch (IOException e) {
@@ -211,7 +231,7 @@ public final class SegmentLog implements AutoCloseable {
             mark.settle();
             catalog.syncSidecars();
             catalog.uncacheOldSegments();
-            catalog.seals.save(catalog::tip);
+            catalog.segmentDigests.save(catalog::tip);
         } catch (IOException e) {
             writer.refuseFurtherWrites(e);
             backgroundFailure.complete(new UncheckedIOException("cannot write the log in " + catalog.directory, e));

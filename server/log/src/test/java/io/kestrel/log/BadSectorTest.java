@@ -3,7 +3,19 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.BadSectors;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.repair.EntrySource;
+import io.kestrel.log.repair.RecoveryResult;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +53,7 @@ class BadSectorTest {
         boolean stopped = random.nextBoolean();
         if (stopped) log.close();
 
-        Path tail = Catalog.list(folder, ChainHead.EMPTY).getLast().file(folder);
+        Path tail = SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder);
         List<Path> files = disk.filesIn(folder).stream()
                 .filter(file -> file.toString().contains("-") || file.toString().endsWith("seals"))
                 .toList();
@@ -52,7 +64,7 @@ class BadSectorTest {
         }
 
         if (stopped) log = SegmentLog.openUnwatched(folder, OPTIONS);
-        assertThat(log.recovery()).isEqualTo(new Recovery(0, 0));
+        assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
         if (random.nextBoolean()) expected.unreadableIn(log);
         for (int pass = 0; pass < 2; pass++) heal(log, expected.asPeer());
         log.append(expected.grow(3));
@@ -137,7 +149,7 @@ class BadSectorTest {
     private static void heal(SegmentLog log, EntrySource peer) {
         for (long index = 1; index <= log.lastIndex(); )
             index = log.repair().scrub(index, _ -> {}).lastIndex() + 1;
-        log.repair().mendSeals();
+        log.repair().mendSegmentDigests();
         for (long segment : log.repair().damagedSegments()) log.repair().repair(segment, peer);
     }
 

@@ -2,7 +2,17 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchTest;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.io.Bytes;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Event;
 import io.kestrel.model.StartupException;
 import java.nio.file.Path;

@@ -2,6 +2,15 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.BatchCursor;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.repair.EntrySource;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;

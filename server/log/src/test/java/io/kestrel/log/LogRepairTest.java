@@ -2,7 +2,18 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.repair.EntrySource;
+import io.kestrel.log.repair.LogCheck;
+import io.kestrel.log.repair.LogRepair;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;

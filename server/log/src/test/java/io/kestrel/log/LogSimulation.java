@@ -2,7 +2,10 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.repair.LogRepair;
+import io.kestrel.log.segment.LogOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -4,6 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.BatchCursor;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.io.IOException;

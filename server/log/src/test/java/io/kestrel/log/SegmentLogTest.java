@@ -3,6 +3,11 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.repair.RecoveryResult;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.nio.file.Path;
@@ -31,7 +36,7 @@ class SegmentLogTest {
     void holdsWhatWasAppendedAcrossTruncationsAndRestarts() {
         for (int restart = 0; restart < 5; restart++) {
             try (var log = SegmentLog.open(directory, OPTIONS)) {
-                assertThat(log.recovery()).isEqualTo(new Recovery(0, 0));
+                assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
                 expected.assertHeldBy(log);
                 for (int i = 0; i < 10; i++) log.append(expected.grow(1 + random.nextInt(12)));
                 long keep = expected.lastIndex() - random.nextInt(30);

@@ -3,7 +3,15 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import io.kestrel.model.StartupException;
 import java.io.IOException;

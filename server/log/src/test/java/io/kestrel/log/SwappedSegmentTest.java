@@ -2,7 +2,17 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.read.BatchCursor;
+import io.kestrel.log.repair.LogCheck;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +63,7 @@ class SwappedSegmentTest {
         var disk = new MemoryDisk(new SplittableRandom(1));
         Path folder = disk.path("/log");
         Swap.write(folder, history(Long.MAX_VALUE, "").subList(0, ENTRIES - 1));
-        disk.tamper(Catalog.list(folder, ChainHead.EMPTY).getLast().file(folder), bytes -> {
+        disk.tamper(SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder), bytes -> {
             Arrays.fill(bytes, 0, 150, (byte) 0);
             return bytes;
         });
@@ -98,9 +108,9 @@ class SwappedSegmentTest {
             write(other, history(1 + random.nextInt(word.length() == 4 ? ENTRIES / 2 : 3), word));
             write(folder, ours);
             boolean running = random.nextBoolean();
-            boolean sealsGone = random.nextInt(4) == 0;
-            if (sealsGone && random.nextBoolean()) Files.delete(folder.resolve("seals"));
-            else if (sealsGone) copy("seals");
+            boolean segmentDigestsGone = random.nextInt(4) == 0;
+            if (segmentDigestsGone && random.nextBoolean()) Files.delete(folder.resolve("seals"));
+            else if (segmentDigestsGone) copy("seals");
 
             boolean swapped = !running && swapSome(false);
             try (var peer = opened(disk.path("/peer"), ours);
@@ -110,12 +120,12 @@ class SwappedSegmentTest {
                         assertThat(refusedReads(log, true)).isZero();
                     swapped = swapSome(true);
                 }
-                if (random.nextBoolean()) refusedReads(log, !sealsGone);
-                if (!sealsGone) assertNothingForeignIsPassedOn(log);
+                if (random.nextBoolean()) refusedReads(log, !segmentDigestsGone);
+                if (!segmentDigestsGone) assertNothingForeignIsPassedOn(log);
                 heal(log, peer);
 
                 if (log.repair().brokenAtIndex() != 0) {
-                    assertThat(sealsGone)
+                    assertThat(segmentDigestsGone)
                             .as("only without seals is it left to the voters")
                             .isTrue();
                     refusedReads(log, false);
@@ -130,7 +140,7 @@ class SwappedSegmentTest {
 
         /** A stopped node's last segment is not swapped: only comparing chains with other nodes can show that. */
         private boolean swapSome(boolean running) throws IOException {
-            List<Segment> segments = Catalog.list(folder, ChainHead.EMPTY);
+            List<Segment> segments = SegmentCatalog.list(folder, ChainHead.EMPTY);
             int candidates = segments.size() - (running ? 0 : 1);
             int from = random.nextBoolean() ? 0 : random.nextInt(candidates);
             boolean swapped = false;

@@ -1,14 +1,14 @@
 package io.kestrel.node;
 
-import io.kestrel.consensus.Listener;
-import io.kestrel.log.Batch;
+import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.state.LocalState;
-import io.kestrel.node.tree.Tree;
+import io.kestrel.node.tree.ReplicaTree;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each committed batch into the applied log, and tells those who wait for it. The same on every node. */
-record Applier(LocalState state, Appends appends, Tree tree) implements Listener {
+record Applier(LocalState state, Appends appends, ReplicaTree tree) implements CommitListener {
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
         if (batch != null) onApplyChecked(index, term, Batch.parse(batch));

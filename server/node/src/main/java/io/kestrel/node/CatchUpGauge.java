@@ -1,7 +1,8 @@
 package io.kestrel.node;
 
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.read.FreshHead;
-import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -64,10 +65,10 @@ final class CatchUpGauge {
         nextSampleNanos = nanoClock.getAsLong();
     }
 
-    static CatchUpGauge of(LocalState state, FreshHeads freshHeads) {
+    static CatchUpGauge of(LocalState state, ReadIndex readIndex) {
         return new CatchUpGauge(
                 state.indexer()::reached,
-                () -> freshHeads.get(Caller.within(0, BETWEEN_SAMPLES)).thenApply(FreshHead::position),
+                () -> readIndex.get(Caller.within(0, BETWEEN_SAMPLES)).thenApply(FreshHead::position),
                 System::nanoTime);
     }
 

@@ -10,13 +10,18 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.PingResponse;
+import io.kestrel.node.api.Snapshot;
+import io.kestrel.node.api.Subscription;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The store of whichever {@link Assembly} the node runs now. One that has been stopped refuses every call. */
+/** The store of whichever {@link NodeRuntime} the node runs now. One that has been stopped refuses every call. */
 record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
@@ -49,7 +54,7 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
-    public Presence presence() {
+    public PingResponse presence() {
         return current.get().presence();
     }
 

@@ -5,6 +5,9 @@ import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.node.api.Administration;
+import io.kestrel.node.api.EventStore;
+import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
@@ -14,7 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * One running node. It holds the data folder, and runs an {@link Assembly} on it. Raft cannot take back what it has
+ * One running node. It holds the data folder, and runs an {@link NodeRuntime} on it. Raft cannot take back what it has
  * applied, so when healing must set part of the log aside, the node replaces its assembly with a fresh one.
  */
 public final class KestrelNode implements AutoCloseable {
@@ -28,7 +31,7 @@ public final class KestrelNode implements AutoCloseable {
     private final FolderLock lock;
     private final Incidents incidents = new Incidents();
     private final AtomicBoolean replacing = new AtomicBoolean();
-    private volatile Assembly assembly;
+    private volatile NodeRuntime assembly;
     private boolean closed;
 
     /** @throws StartupException with a message that says what to do */
@@ -46,13 +49,13 @@ public final class KestrelNode implements AutoCloseable {
         FormatFile.inspect(config.folder(), config.peer().versions().newestFormat());
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
         ReplicaFile.inspect(config);
-        lock = Room.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
+        lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
         try {
             synchronized (this) {
                 assembly = assemble(Long.MAX_VALUE);
             }
         } catch (RuntimeException failure) {
-            Assembly.closeAll(new ArrayDeque<>(List.of(lock)));
+            NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
             throw failure;
         }
     }
@@ -75,13 +78,13 @@ public final class KestrelNode implements AutoCloseable {
         closed = true;
         assembly.consensus().retire();
         assembly.close();
-        Assembly.closeAll(new ArrayDeque<>(List.of(lock)));
+        NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
     }
 
-    private Assembly assemble(long keepThroughIndex) {
-        return Room.awaitFor(
+    private NodeRuntime assemble(long keepThroughIndex) {
+        return DiskFullRetry.awaitFor(
                 config.folder(),
-                () -> Assembly.start(config, ordering, incidents, this::refetchAfter, keepThroughIndex));
+                () -> NodeRuntime.start(config, ordering, incidents, this::refetchAfter, keepThroughIndex));
     }
 
     private void refetchAfter(long index) {

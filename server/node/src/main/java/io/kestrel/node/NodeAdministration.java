@@ -4,7 +4,8 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Verification;
-import io.kestrel.node.read.Export;
+import io.kestrel.node.api.Administration;
+import io.kestrel.node.read.LogExport;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-record NodeAdministration(Supplier<Assembly> assembly, Path folder) implements Administration {
+record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implements Administration {
     @Override
     public CompletableFuture<UUID> found() {
         return consensus().found();
@@ -48,7 +49,7 @@ record NodeAdministration(Supplier<Assembly> assembly, Path folder) implements A
 
     @Override
     public List<byte[]> batches(Position position) {
-        return Export.from(assembly.get().state(), position.value());
+        return LogExport.from(assembly.get().state(), position.value());
     }
 
     @Override

@@ -11,10 +11,15 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.PingResponse;
+import io.kestrel.node.api.Snapshot;
+import io.kestrel.node.api.Subscription;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
-import io.kestrel.node.watch.Traffic;
+import io.kestrel.node.watch.CallCounters;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +32,7 @@ record NodeStore(
         Subscriptions subscriptions,
         Consensus consensus,
         StatusReport report,
-        Traffic traffic)
+        CallCounters traffic)
         implements EventStore {
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
@@ -60,7 +65,7 @@ record NodeStore(
     }
 
     @Override
-    public Presence presence() {
+    public PingResponse presence() {
         return report.presence();
     }
 

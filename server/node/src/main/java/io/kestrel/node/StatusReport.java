@@ -5,12 +5,13 @@ import io.kestrel.consensus.peer.Versions;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
+import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
-import io.kestrel.node.tree.Tree;
-import io.kestrel.node.watch.Traffic;
+import io.kestrel.node.tree.ReplicaTree;
+import io.kestrel.node.watch.CallCounters;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 record StatusReport(
         String id,
         Consensus consensus,
-        Tree tree,
+        ReplicaTree tree,
         Healing healing,
         LocalState state,
         Appends appends,
         Subscriptions subscriptions,
-        Traffic traffic,
+        CallCounters traffic,
         CatchUpGauge catchUp) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
@@ -46,8 +47,8 @@ record StatusReport(
                 details(progress));
     }
 
-    Presence presence() {
-        return new Presence(
+    PingResponse presence() {
+        return new PingResponse(
                 id, state.readiness().isReady(), consensus.role() == NodeStatus.Role.LEADER, consensus.term());
     }
 

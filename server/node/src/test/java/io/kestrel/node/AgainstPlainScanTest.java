@@ -2,7 +2,7 @@ package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.LogOptions;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
@@ -20,6 +20,8 @@ import io.kestrel.model.Query;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.node.api.Subscription;
+import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

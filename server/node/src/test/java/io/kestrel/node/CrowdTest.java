@@ -10,6 +10,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

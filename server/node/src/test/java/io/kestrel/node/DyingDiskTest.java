@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.disks.DiskHealth;
 import io.kestrel.disks.FaultyDisk;
-import io.kestrel.log.DyingDiskException;
-import io.kestrel.log.LogOptions;
+import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
+import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;

@@ -12,6 +12,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
+import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

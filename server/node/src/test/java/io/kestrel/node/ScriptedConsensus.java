@@ -3,9 +3,9 @@ package io.kestrel.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.Listener;
-import io.kestrel.log.LogEntry;
+import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class ScriptedConsensus implements Consensus {
     private final BlockingQueue<Proposal> proposals = new LinkedBlockingQueue<>();
     private final List<LogEntry> unwritten = new ArrayList<>();
     private final List<CompletableFuture<Long>> barriers = new ArrayList<>();
-    private @Nullable Listener listener;
+    private @Nullable CommitListener listener;
     private long index;
     private volatile long durableIndex;
     private volatile long term = 1;
@@ -83,12 +83,12 @@ final class ScriptedConsensus implements Consensus {
         listener().onLeaderStart(term);
     }
 
-    private Listener listener() {
+    private CommitListener listener() {
         return Objects.requireNonNull(listener);
     }
 
     @Override
-    public void start(Listener started) {
+    public void start(CommitListener started) {
         listener = started;
         lead();
     }

@@ -11,6 +11,8 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.Subscription;
+import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.kestrel.cli.healing;
 
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.EncodedAppend;
-import io.kestrel.log.LogEntry;
-import io.kestrel.log.LogOptions;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;

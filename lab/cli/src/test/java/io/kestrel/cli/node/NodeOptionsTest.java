@@ -3,9 +3,9 @@ package io.kestrel.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.cli.Address;
+import io.kestrel.cli.common.Address;
 import io.kestrel.model.Member;
-import io.kestrel.node.NodeConfig;
+import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

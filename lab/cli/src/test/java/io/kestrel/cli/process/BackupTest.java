@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
-import io.kestrel.node.Restoration;
+import io.kestrel.node.BackupRestorer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -183,7 +183,7 @@ class BackupTest extends SecureProcessTest {
 
         node.kill();
         node.wipe();
-        Restoration.begin(node.dataDir()).close();
+        BackupRestorer.begin(node.dataDir()).close();
         cluster.startAll();
         assertThat(node.awaitExit()).isEqualTo(ExitCode.FAILED);
         assertThat(node.output()).contains("did not finish");

@@ -2,9 +2,9 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.Address;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.lab.cluster.NodeHttp;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeHttp;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;

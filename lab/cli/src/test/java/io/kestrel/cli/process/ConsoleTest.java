@@ -2,9 +2,9 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;

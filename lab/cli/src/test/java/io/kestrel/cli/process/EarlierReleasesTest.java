@@ -2,11 +2,11 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.log.EntryFormat;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Query;

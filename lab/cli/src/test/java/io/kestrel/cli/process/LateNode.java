@@ -1,7 +1,7 @@
 package io.kestrel.cli.process;
 
 import io.kestrel.cli.Main;
-import io.kestrel.node.NodeSize;
+import io.kestrel.node.config.NodeSize;
 
 /** A tiny node whose log begins just short of 7 times 2^32, which is about 30 billion. */
 public final class LateNode {

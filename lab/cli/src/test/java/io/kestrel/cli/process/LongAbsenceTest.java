@@ -2,12 +2,12 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.log.LogOptions;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;

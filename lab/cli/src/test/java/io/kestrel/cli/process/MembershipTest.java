@@ -2,8 +2,8 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.ExitCode;
-import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.LocalNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

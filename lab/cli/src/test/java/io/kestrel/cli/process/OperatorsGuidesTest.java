@@ -2,10 +2,10 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.ExitCode;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.process.Terminal.Job;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.Folders;
 import io.kestrel.model.AppendResult;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,17 +2,17 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.disks.Mutations;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.Fingerprint;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.StoredEvent;
-import io.kestrel.node.PeerServices;
+import io.kestrel.node.api.PeerServices;
 import io.kestrel.protocol.ToWire;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -43,7 +43,7 @@ class PeerFuzzTest extends RealProcessTest {
         attacker.setHistory(Objects.requireNonNull(node.awaitReady().history()));
         String address = node.spec().peer();
 
-        byte[] testimony = attacker.call(address, PeerServices.TESTIMONY, number(Long.MAX_VALUE), PATIENCE)
+        byte[] testimony = attacker.call(address, PeerServices.CHAIN_REPORT, number(Long.MAX_VALUE), PATIENCE)
                 .join();
         Fingerprint tip = Fingerprint.readFrom(ByteBuffer.wrap(testimony, 1, Fingerprint.BYTES));
         for (Sample sample : samples(tip)) {
@@ -73,7 +73,7 @@ class PeerFuzzTest extends RealProcessTest {
                 .putLong(tip.index());
         var start = new Fingerprint(0, 0, ChainHead.EMPTY);
         return List.of(
-                new Sample(PeerServices.TESTIMONY, number(1)),
+                new Sample(PeerServices.CHAIN_REPORT, number(1)),
                 new Sample(PeerServices.ENTRIES, tip.writeTo(entries).array()),
                 new Sample(PeerServices.FEED, feedRequest(Wish.ENTRIES, start)),
                 new Sample(PeerServices.FEED, feedRequest(Wish.PLACE, tip)),

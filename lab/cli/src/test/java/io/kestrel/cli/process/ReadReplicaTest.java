@@ -3,11 +3,11 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;

@@ -2,10 +2,10 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
 import io.kestrel.model.Append;

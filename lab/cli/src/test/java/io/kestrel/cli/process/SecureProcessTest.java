@@ -1,9 +1,9 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.lab.secrets.Secrets;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -2,10 +2,10 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.JvmFlags;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;

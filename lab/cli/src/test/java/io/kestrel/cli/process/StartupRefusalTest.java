@@ -2,12 +2,12 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.Address;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;

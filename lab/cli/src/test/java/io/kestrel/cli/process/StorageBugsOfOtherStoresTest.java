@@ -2,11 +2,11 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.torture.TorturedNode;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.check.HistoryWriter;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalNode;
+import io.kestrel.lab.cli.torture.TorturedNode;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.model.Append;

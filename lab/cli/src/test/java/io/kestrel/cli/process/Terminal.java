@@ -3,10 +3,10 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.Main;
-import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.JvmFlags;
-import io.kestrel.lab.cluster.NodeSpec;
-import io.kestrel.lab.cluster.Reaper;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.cli.local.Reaper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;

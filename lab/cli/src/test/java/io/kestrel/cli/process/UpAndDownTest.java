@@ -2,13 +2,13 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.ExitCode;
 import io.kestrel.cli.Main;
-import io.kestrel.lab.cluster.ClusterFile;
-import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.JvmFlags;
-import io.kestrel.lab.cluster.NodeHttp;
-import io.kestrel.lab.cluster.RunningNodes;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.cli.local.RunningNodes;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.net.InetAddress;

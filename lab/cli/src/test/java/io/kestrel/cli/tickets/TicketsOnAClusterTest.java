@@ -2,6 +2,9 @@ package io.kestrel.cli.tickets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Decision;
@@ -11,9 +14,6 @@ import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Outcome.Accepted;
 import io.kestrel.client.decision.Outcome.Declined;
 import io.kestrel.client.decision.Verdict;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.Event;

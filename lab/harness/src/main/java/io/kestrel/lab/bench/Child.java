@@ -1,7 +1,7 @@
 package io.kestrel.lab.bench;
 
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.Reaper;
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.Reaper;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

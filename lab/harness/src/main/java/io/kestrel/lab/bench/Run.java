@@ -1,12 +1,12 @@
 package io.kestrel.lab.bench;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
 import io.kestrel.lab.bench.report.HtmlReport;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

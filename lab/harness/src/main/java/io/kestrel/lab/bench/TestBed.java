@@ -1,5 +1,12 @@
 package io.kestrel.lab.bench;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
@@ -10,13 +17,6 @@ import io.kestrel.lab.bench.audit.TicketRules;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.lab.cluster.NodeHttp;
-import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.tickets.Rules;

@@ -1,11 +1,11 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.check.HistoryWriter;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.JvmFlags;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.torture.load.Keyring;
 import io.kestrel.lab.torture.load.Target;

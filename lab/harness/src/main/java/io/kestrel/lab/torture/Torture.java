@@ -1,11 +1,11 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.check.Checker;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Verdict;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.Folders;
 import io.kestrel.lab.torture.load.Keyring;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Target;

@@ -1,16 +1,16 @@
 package io.kestrel.cli.backup;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
-import io.kestrel.cli.remote.Connection;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.backup.BackupWriter;
-import io.kestrel.log.backup.Manifest;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -61,7 +61,7 @@ public final class BackupCommand implements Runnable {
     boolean any;
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectOptions connection = new ConnectOptions();
 
     @Mixin
     Output output = new Output();
@@ -74,7 +74,7 @@ public final class BackupCommand implements Runnable {
     }
 
     private void checkOnly() {
-        Manifest manifest = BackupReader.requireFinished(folder);
+        BackupManifest manifest = BackupReader.requireFinished(folder);
         checkFiles(manifest);
         report(manifest, 0, true);
     }
@@ -97,7 +97,7 @@ public final class BackupCommand implements Runnable {
         try (var writer = BackupWriter.open(folder, history, FILE_BYTES);
                 var source =
                         new BatchSource(connection, List.copyOf(addresses), history, connection.timeoutOr(PATIENCE))) {
-            Manifest earlier = writer.manifest();
+            BackupManifest earlier = writer.manifest();
             if (!quick) checkFiles(earlier);
             fetch(source, writer, target);
             report(writer.manifest(), writer.head().position() - earlier.saved().position(), !quick);
@@ -124,12 +124,12 @@ public final class BackupCommand implements Runnable {
         writer.finish();
     }
 
-    private void checkFiles(Manifest manifest) {
+    private void checkFiles(BackupManifest manifest) {
         job.begin("checking", manifest.saved().position());
         BackupReader.readAll(folder, manifest, job::passed);
     }
 
-    private void report(Manifest manifest, long added, boolean allChecked) {
+    private void report(BackupManifest manifest, long added, boolean allChecked) {
         ChainHead head = manifest.saved();
         output.result(
                 () -> "%s holds %,d events of history %s, %,d of them new. %s checked."

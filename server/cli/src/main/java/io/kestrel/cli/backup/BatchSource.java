@@ -1,12 +1,12 @@
 package io.kestrel.cli.backup;
 
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.remote.Connection;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
-import io.kestrel.log.Batch;
-import io.kestrel.log.MalformedBatchException;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
@@ -25,7 +25,7 @@ final class BatchSource implements AutoCloseable {
     private final Duration patience;
     private int current;
 
-    BatchSource(Connection connection, List<String> addresses, UUID history, Duration patience) {
+    BatchSource(ConnectOptions connection, List<String> addresses, UUID history, Duration patience) {
         this.nodes = addresses.stream()
                 .map(address -> connection.openNode(runtime, address))
                 .toList();

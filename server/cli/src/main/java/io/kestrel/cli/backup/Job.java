@@ -1,11 +1,11 @@
 package io.kestrel.cli.backup;
 
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
-import io.kestrel.cli.Progress;
-import io.kestrel.log.Batch;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.common.Progress;
 import io.kestrel.log.backup.BackupException;
+import io.kestrel.log.batch.Batch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;

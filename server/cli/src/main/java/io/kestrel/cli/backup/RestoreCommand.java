@@ -1,19 +1,19 @@
 package io.kestrel.cli.backup;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
 import io.kestrel.cli.cluster.UpCommand;
-import io.kestrel.lab.cluster.ClusterFile;
-import io.kestrel.lab.cluster.ClusterOptions;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
-import io.kestrel.log.backup.Manifest;
-import io.kestrel.node.Restoration;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.BackupRestorer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +102,7 @@ public final class RestoreCommand implements Runnable {
             job.begin("checking", position);
             return reader -> BackupReader.readThrough(backup, position, reader);
         }
-        Manifest manifest = BackupReader.requireFinished(backup);
+        BackupManifest manifest = BackupReader.requireFinished(backup);
         job.begin("checking", manifest.saved().position());
         return reader -> BackupReader.readAll(backup, manifest, reader);
     }
@@ -118,7 +118,7 @@ public final class RestoreCommand implements Runnable {
 
     private ChainHead fill(Path folder, Consumer<Consumer<Batch>> batches) throws IOException {
         job.again("writing " + folder);
-        try (Restoration restoration = Restoration.begin(folder)) {
+        try (BackupRestorer restoration = BackupRestorer.begin(folder)) {
             batches.accept(batch -> {
                 restoration.add(batch);
                 job.passed(batch);

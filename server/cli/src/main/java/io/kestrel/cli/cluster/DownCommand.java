@@ -1,11 +1,11 @@
 package io.kestrel.cli.cluster;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
-import io.kestrel.lab.cluster.ClusterFile;
-import io.kestrel.lab.cluster.RunningNodes;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.RunningNodes;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

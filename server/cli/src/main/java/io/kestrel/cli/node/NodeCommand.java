@@ -1,11 +1,11 @@
 package io.kestrel.cli.node;
 
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.PortCheck;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.PortCheck;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.node.KestrelNode;
-import io.kestrel.node.NodeConfig;
+import io.kestrel.node.config.NodeConfig;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

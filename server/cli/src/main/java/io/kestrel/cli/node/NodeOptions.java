@@ -1,14 +1,14 @@
 package io.kestrel.cli.node;
 
-import io.kestrel.cli.Address;
-import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.model.Member;
-import io.kestrel.node.NodeConfig;
-import io.kestrel.node.tree.TreeOptions;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.config.TreeOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kestrel.cli.node;
 
-import io.kestrel.cli.Address;
-import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.consensus.peer.Sockets;

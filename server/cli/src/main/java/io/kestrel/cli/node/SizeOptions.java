@@ -2,8 +2,8 @@ package io.kestrel.cli.node;
 
 import static io.kestrel.cli.node.NodeOptions.atLeast;
 
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.node.NodeSize;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.node.config.NodeSize;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -2,9 +2,9 @@ package io.kestrel.cli.remote;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -88,7 +88,7 @@ public final class AppendCommand implements Callable<Integer> {
     String key = Keys.next();
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectOptions connection = new ConnectOptions();
 
     @Mixin
     Output output = new Output();

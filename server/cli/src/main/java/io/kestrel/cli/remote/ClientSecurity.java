@@ -1,7 +1,7 @@
 package io.kestrel.cli.remote;
 
-import io.kestrel.cli.Address;
-import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;

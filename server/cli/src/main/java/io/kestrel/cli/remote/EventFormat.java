@@ -3,7 +3,7 @@ package io.kestrel.cli.remote;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.cli.Output;
+import io.kestrel.cli.common.Output;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.StoredEvent;

@@ -1,6 +1,6 @@
 package io.kestrel.cli.remote;
 
-import io.kestrel.cli.CommandFailure;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;

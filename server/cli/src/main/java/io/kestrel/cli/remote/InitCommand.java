@@ -1,7 +1,7 @@
 package io.kestrel.cli.remote;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.kestrel.cli.Output;
+import io.kestrel.cli.common.Output;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,14 +19,14 @@ import picocli.CommandLine.Mixin;
           kestrel init --connect 10.0.0.1:50051""")
 public final class InitCommand implements Runnable {
     @Mixin
-    Connection connection = new Connection();
+    ConnectOptions connection = new ConnectOptions();
 
     @Mixin
     Output output = new Output();
 
     @Override
     public void run() {
-        new Operator(connection, output).askAnyNode("founding the cluster", admin -> report(admin.found()));
+        new AdminCall(connection, output).askAnyNode("founding the cluster", admin -> report(admin.found()));
     }
 
     private void report(UUID history) {

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.cli.Address;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.Output;
-import io.kestrel.cli.Table;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.common.Table;
 import io.kestrel.client.Admin;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -41,8 +41,8 @@ public final class MemberCommand {
             name = "list",
             sortOptions = false,
             description = "Show the voters, and each read replica's parent, depth and lag in events.")
-    void list(@Mixin Connection connection, @Mixin Output output) {
-        Survey survey = Survey.of(connection);
+    void list(@Mixin ConnectOptions connection, @Mixin Output output) {
+        ClusterProbe survey = ClusterProbe.of(connection);
         output.result(() -> describe(survey), () -> toJson(survey));
     }
 
@@ -53,14 +53,14 @@ public final class MemberCommand {
     void add(
             @Parameters(paramLabel = "ID") String id,
             @Parameters(paramLabel = "PEER", description = "Its peer address, as HOST:PORT.") Address peer,
-            @Mixin Connection connection,
+            @Mixin ConnectOptions connection,
             @Mixin Output output) {
         addVoter(id, peer, connection, output);
         done(output, id + " has caught up and votes.");
     }
 
     @Command(name = "remove", sortOptions = false, description = "Remove a voter, running or not.")
-    void remove(@Parameters(paramLabel = "ID") String id, @Mixin Connection connection, @Mixin Output output) {
+    void remove(@Parameters(paramLabel = "ID") String id, @Mixin ConnectOptions connection, @Mixin Output output) {
         removeVoter(id, connection, output);
         done(output, id + " is no longer a member, and can be stopped.");
     }
@@ -77,10 +77,10 @@ public final class MemberCommand {
             @Parameters(paramLabel = "OLD") String oldId,
             @Parameters(paramLabel = "NEW") String newId,
             @Parameters(paramLabel = "PEER", description = "The new node's peer address, as HOST:PORT.") Address peer,
-            @Mixin Connection connection,
+            @Mixin ConnectOptions connection,
             @Mixin Output output) {
         if (oldId.equals(newId)) throw CommandFailure.invalid("The new node needs an id of its own.");
-        List<Member> members = Survey.of(connection).voters();
+        List<Member> members = ClusterProbe.of(connection).voters();
         if (members.stream().noneMatch(member -> member.id().equals(oldId))) {
             throw CommandFailure.invalid(oldId + " is not a member. Nothing was changed. See 'kestrel member list'.");
         }
@@ -95,9 +95,9 @@ public final class MemberCommand {
             @Parameters(paramLabel = "ID", arity = "0..1", description = "Default: the one that is furthest along.")
                     @Nullable
                     String id,
-            @Mixin Connection connection,
+            @Mixin ConnectOptions connection,
             @Mixin Output output) {
-        new Operator(connection, output).keepAsking("handing over", admin -> admin.transferLeadership(id));
+        new AdminCall(connection, output).keepAsking("handing over", admin -> admin.transferLeadership(id));
         done(output, id == null ? "Leadership has been handed over." : id + " leads.");
     }
 
@@ -117,16 +117,16 @@ public final class MemberCommand {
                             names = "--accept-loss",
                             description = "Also if the node knows that it has lost data. A last resort.")
                     boolean acceptLoss,
-            @Mixin Connection connection,
+            @Mixin ConnectOptions connection,
             @Mixin Output output) {
-        Survey survey = Survey.of(connection);
+        ClusterProbe survey = ClusterProbe.of(connection);
         String id = named != null ? named : theOneNodeAt(connection.addresses(), survey);
-        new Operator(connection, output)
+        new AdminCall(connection, output)
                 .ask(survey, id, "vouching for " + id, acceptLoss ? Admin::vouchAcceptingLoss : Admin::vouch);
         done(output, id + "'s disk is trusted.");
     }
 
-    private static String theOneNodeAt(List<String> addresses, Survey survey) {
+    private static String theOneNodeAt(List<String> addresses, ClusterProbe survey) {
         if (addresses.size() != 1)
             throw CommandFailure.invalid("Say which node you vouch for, as in 'kestrel member vouch n2'.");
         // A survey learns of other nodes only from this one, so it has answered.
@@ -136,13 +136,13 @@ public final class MemberCommand {
                 .node();
     }
 
-    private static void addVoter(String id, Address peer, Connection connection, Output output) {
-        new Operator(connection, output)
+    private static void addVoter(String id, Address peer, ConnectOptions connection, Output output) {
+        new AdminCall(connection, output)
                 .keepAsking(id + " is catching up", admin -> admin.addVoter(id, peer.toString()));
     }
 
-    private static void removeVoter(String id, Connection connection, Output output) {
-        new Operator(connection, output).keepAsking("removing " + id, admin -> admin.removeVoter(id));
+    private static void removeVoter(String id, ConnectOptions connection, Output output) {
+        new AdminCall(connection, output).keepAsking("removing " + id, admin -> admin.removeVoter(id));
     }
 
     private static void done(Output output, String text) {
@@ -151,7 +151,7 @@ public final class MemberCommand {
                 () -> JsonNodeFactory.instance.objectNode().put("done", true).put("message", text));
     }
 
-    private static String describe(Survey survey) {
+    private static String describe(ClusterProbe survey) {
         var table = new Table("NODE", "STATE", "PEER", "GRPC", "HTTP");
         for (Member member : survey.voters()) {
             table.add(
@@ -176,7 +176,7 @@ public final class MemberCommand {
         return table + "\n\n" + replicas;
     }
 
-    private static JsonNode toJson(Survey survey) {
+    private static JsonNode toJson(ClusterProbe survey) {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         ArrayNode members = json.putArray("members");
         for (Member member : survey.voters()) {
@@ -202,7 +202,7 @@ public final class MemberCommand {
         return json;
     }
 
-    private static String state(Survey survey, Member member) {
+    private static String state(ClusterProbe survey, Member member) {
         return survey.statusOf(member.id())
                 .map(status -> status.ready() ? status.role().name().toLowerCase(Locale.ROOT) : "not ready")
                 .orElse("unreachable");

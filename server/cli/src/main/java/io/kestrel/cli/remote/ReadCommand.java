@@ -1,7 +1,7 @@
 package io.kestrel.cli.remote;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.kestrel.cli.Output;
+import io.kestrel.cli.common.Output;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Scan;
 import io.kestrel.model.Consistency;
@@ -59,7 +59,7 @@ public final class ReadCommand implements Runnable {
     Long atLeast;
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectOptions connection = new ConnectOptions();
 
     @Mixin
     Output output = new Output();

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
-import io.kestrel.cli.Table;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.common.Table;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.util.Locale;
@@ -30,19 +30,19 @@ import picocli.CommandLine.Mixin;
           0 there is a leader, 4 there is none""")
 public final class StatusCommand implements Callable<Integer> {
     @Mixin
-    Connection connection = new Connection();
+    ConnectOptions connection = new ConnectOptions();
 
     @Mixin
     Output output = new Output();
 
     @Override
     public Integer call() {
-        Survey survey = Survey.of(connection);
+        ClusterProbe survey = ClusterProbe.of(connection);
         output.result(() -> describe(survey), () -> toJson(survey));
         return survey.hasLeader() ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 
-    private static String describe(Survey survey) {
+    private static String describe(ClusterProbe survey) {
         var table = new Table("NODE", "GRPC", "ROLE", "READY", "TERM", "HEAD", "RELEASE");
         survey.answers()
                 .forEach((address, answer) -> answer.ifPresentOrElse(
@@ -66,7 +66,7 @@ public final class StatusCommand implements Callable<Integer> {
                         .collect(Collectors.joining());
     }
 
-    private static JsonNode toJson(Survey survey) {
+    private static JsonNode toJson(ClusterProbe survey) {
         var mapper = new ObjectMapper();
         NodeStatus best = survey.bestInformed().orElseThrow();
         ObjectNode json = mapper.createObjectNode()
@@ -94,7 +94,7 @@ public final class StatusCommand implements Callable<Integer> {
         return status.role().name().toLowerCase(Locale.ROOT);
     }
 
-    private static String idAt(Survey survey, String address) {
+    private static String idAt(ClusterProbe survey, String address) {
         return survey.voters().stream()
                 .filter(member -> member.grpcAddress().equals(address))
                 .map(Member::id)

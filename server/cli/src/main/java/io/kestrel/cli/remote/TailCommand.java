@@ -1,6 +1,6 @@
 package io.kestrel.cli.remote;
 
-import io.kestrel.cli.Output;
+import io.kestrel.cli.common.Output;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.model.Consistency;
@@ -49,7 +49,7 @@ public final class TailCommand implements Runnable {
     long limit = Selection.NO_LIMIT;
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectOptions connection = new ConnectOptions();
 
     @Mixin
     Output output = new Output();

@@ -2,11 +2,11 @@ package io.kestrel.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.ExitCode;
-import io.kestrel.cli.Output;
-import io.kestrel.cli.Progress;
-import io.kestrel.log.ChainHead;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.common.Progress;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
@@ -53,7 +53,7 @@ public final class VerifyCommand implements Callable<Integer> {
     Path folder;
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectOptions connection = new ConnectOptions();
 
     @Mixin
     Output output = new Output();
@@ -109,7 +109,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private boolean checkCluster() {
-        Survey survey = Survey.of(connection);
+        ClusterProbe survey = ClusterProbe.of(connection);
         var ids = new TreeSet<String>();
         survey.voters().forEach(member -> ids.add(member.id()));
         survey.statuses().forEach(status -> ids.add(status.node()));
@@ -122,10 +122,10 @@ public final class VerifyCommand implements Callable<Integer> {
         return sound;
     }
 
-    private Verification verify(Survey survey, String id) {
+    private Verification verify(ClusterProbe survey, String id) {
         var result = new CompletableFuture<Verification>();
         try {
-            new Operator(connection, output)
+            new AdminCall(connection, output)
                     .ask(survey, id, id + " is reading its data", admin -> result.complete(admin.verify()));
             return result.join();
         } catch (CommandFailure | UnavailableException failure) {

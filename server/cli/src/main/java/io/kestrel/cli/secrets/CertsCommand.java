@@ -1,11 +1,11 @@
 package io.kestrel.cli.secrets;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.Output;
-import io.kestrel.cli.Table;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.common.Table;
+import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.lab.secrets.Secrets;
 import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.time.Duration;

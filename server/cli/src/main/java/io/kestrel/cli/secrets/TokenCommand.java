@@ -2,11 +2,11 @@ package io.kestrel.cli.secrets;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.cli.CommandFailure;
-import io.kestrel.cli.Output;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.credentials.TokensFile;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Token;
-import io.kestrel.lab.secrets.TokensFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -1,8 +1,8 @@
 package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.log.DamagedLogException;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.util.ArrayList;

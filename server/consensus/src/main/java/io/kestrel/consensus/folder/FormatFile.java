@@ -1,9 +1,9 @@
 package io.kestrel.consensus.folder;
 
-import io.kestrel.log.CheckedFile;
-import io.kestrel.log.DamagedFileException;
-import io.kestrel.log.EntryFormat;
-import io.kestrel.log.NewerFormatException;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.NewerFormatException;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;

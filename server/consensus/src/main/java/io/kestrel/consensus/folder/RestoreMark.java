@@ -1,9 +1,9 @@
 package io.kestrel.consensus.folder;
 
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.CheckedFile;
-import io.kestrel.log.DamagedFileException;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,8 +2,8 @@ package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.MalformedException;
-import io.kestrel.log.CheckedFile;
-import io.kestrel.log.DamagedFileException;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

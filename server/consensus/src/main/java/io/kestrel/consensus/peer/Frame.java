@@ -30,7 +30,7 @@ record Frame(Type type, int service, long call, byte[] payload) {
         REFUSED,
         /** The handler failed, perhaps after acting. */
         FAILED,
-        /** Any of the others, {@linkplain Packing compressed}. */
+        /** Any of the others, {@linkplain FrameCompression compressed}. */
         PACKED
     }
 

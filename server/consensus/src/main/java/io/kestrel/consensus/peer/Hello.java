@@ -4,7 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
-import io.kestrel.log.EntryFormat;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import java.io.IOException;
 import java.io.InputStream;

@@ -19,7 +19,7 @@ final class Link {
         void receive(Frame frame) throws IOException;
     }
 
-    final Outbox outbox;
+    final FrameQueue outbox;
     private final Socket socket;
     private final Sockets sockets;
     /** The socket, or TLS on top of it. Closing TLS would wait for a blocked writer, so it is the socket that is closed. */
@@ -35,7 +35,7 @@ final class Link {
         this.socket = socket;
         sockets = options.sockets();
         wire = socket;
-        outbox = new Outbox(options.maxQueuedBytes());
+        outbox = new FrameQueue(options.maxQueuedBytes());
         silenceLimitTicks = Math.max(4, options.silenceLimit().dividedBy(PeerNetwork.TICK));
     }
 
@@ -59,7 +59,7 @@ final class Link {
         InputStream in = new BufferedInputStream(wire.getInputStream(), BUFFER_BYTES);
         Runnable heard = () -> silentTicks.lazySet(0);
         while (true) {
-            Frame frame = Packing.unpack(Frame.readFrom(in, PeerNetwork.MAX_MESSAGE_BYTES, heard));
+            Frame frame = FrameCompression.unpack(Frame.readFrom(in, PeerNetwork.MAX_MESSAGE_BYTES, heard));
             if (frame.type() == Frame.Type.PING) continue;
             receiving = true;
             receiver.receive(frame);
@@ -72,7 +72,7 @@ final class Link {
             OutputStream out = new BufferedOutputStream(wire.getOutputStream(), BUFFER_BYTES);
             boolean packs = sockets.crossesNetwork(socket);
             for (Frame frame; (frame = outbox.take(true)) != null; out.flush()) {
-                if (packs) Packing.writeAll(frame, () -> outbox.take(false), out);
+                if (packs) FrameCompression.writeAll(frame, () -> outbox.take(false), out);
                 else for (; frame != null; frame = outbox.take(false)) frame.writeTo(out);
                 idleTicks.lazySet(0);
             }

@@ -2,7 +2,7 @@ package io.kestrel.consensus.peer;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.log.EntryFormat;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -66,10 +66,11 @@ public final class PeerNetwork implements AutoCloseable {
     private final ServerSocket listener;
     private final InetAddress host;
     private final Thread acceptor;
-    private final Map<Integer, Incoming.Service> services = new ConcurrentHashMap<>();
-    private final Map<Route, Outgoing> outgoing = new ConcurrentHashMap<>();
-    private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
-    private final Strangers<Incoming> strangers = new Strangers<>(MAX_STRANGERS, stranger -> stranger.link.close());
+    private final Map<Integer, InboundConnection.Service> services = new ConcurrentHashMap<>();
+    private final Map<Route, OutboundConnection> outgoing = new ConcurrentHashMap<>();
+    private final Set<InboundConnection> incoming = ConcurrentHashMap.newKeySet();
+    private final PreAuthConnections<InboundConnection> strangers =
+            new PreAuthConnections<>(MAX_STRANGERS, stranger -> stranger.link.close());
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
     private final LongAdder sentBytes = new LongAdder();
     private volatile @Nullable UUID history;
@@ -131,13 +132,13 @@ public final class PeerNetwork implements AutoCloseable {
 
     /** Replaces any earlier handler of this service. */
     public void serve(int service, Handler handler) {
-        services.put(requireService(service), new Incoming.Service(handler, false));
+        services.put(requireService(service), new InboundConnection.Service(handler, false));
     }
 
     /** Like {@link #serve}, but only for peers that have shown this node's own history id. */
     public void serveWithinHistory(int service, Handler handler) {
         check(history != null, "this node has no history yet");
-        services.put(requireService(service), new Incoming.Service(handler, true));
+        services.put(requireService(service), new InboundConnection.Service(handler, true));
     }
 
     public void stopServing(int service) {
@@ -154,7 +155,7 @@ public final class PeerNetwork implements AutoCloseable {
         if (request.length > MAX_MESSAGE_BYTES)
             return neverSent("a message of " + request.length + " bytes is too large");
         Route route = new Route(peerAddress, lane, history);
-        Outgoing connection = outgoing.get(route);
+        OutboundConnection connection = outgoing.get(route);
         try {
             if (connection == null || connection.isSpent()) {
                 connection = outgoing.compute(
@@ -189,7 +190,7 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private void dropUnacceptablePeers() {
-        for (Incoming connection : incoming) {
+        for (InboundConnection connection : incoming) {
             Hello peer = connection.peer();
             if (peer != null && objectionTo(peer) != null) connection.link.close();
         }
@@ -229,9 +230,9 @@ public final class PeerNetwork implements AutoCloseable {
         onControlLaneClosed = observer;
     }
 
-    private Outgoing connect(Route route) {
+    private OutboundConnection connect(Route route) {
         try {
-            Outgoing connection = new Outgoing(route.address, options);
+            OutboundConnection connection = new OutboundConnection(route.address, options);
             Hello own = hello(route.history, route.lane);
             thread(route.lane + "-to-" + route.address)
                     .start(() -> connection.run(host, own, peer -> {
@@ -267,7 +268,7 @@ public final class PeerNetwork implements AutoCloseable {
                     socket.close();
                     continue;
                 }
-                Incoming connection = new Incoming(socket, options, services, sentBytes);
+                InboundConnection connection = new InboundConnection(socket, options, services, sentBytes);
                 incoming.add(connection);
                 strangers.enter(connection, socket.getInetAddress(), 1);
                 thread("from-" + socket.getPort()).start(() -> serve(connection));
@@ -279,7 +280,7 @@ public final class PeerNetwork implements AutoCloseable {
         }
     }
 
-    private void serve(Incoming connection) {
+    private void serve(InboundConnection connection) {
         try {
             connection.run(hello(history, Lane.CALLS), peer -> {
                 strangers.leave(connection);

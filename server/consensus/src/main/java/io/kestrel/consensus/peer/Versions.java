@@ -1,6 +1,6 @@
 package io.kestrel.consensus.peer;
 
-import io.kestrel.log.EntryFormat;
+import io.kestrel.log.batch.EntryFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

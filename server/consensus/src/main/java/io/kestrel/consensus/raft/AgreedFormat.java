@@ -3,9 +3,9 @@ package io.kestrel.consensus.raft;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
-import io.kestrel.log.EntryFormat;
-import io.kestrel.log.LogEntry;
-import io.kestrel.log.NewerFormatException;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.batch.NewerFormatException;
 import java.nio.file.Path;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.kestrel.consensus.raft;
 
-import io.kestrel.log.DamagedLogException;
+import io.kestrel.log.read.DamagedLogException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;

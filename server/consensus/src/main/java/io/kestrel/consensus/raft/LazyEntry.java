@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** JRaft fetches a whole entry whenever it wants a term, which is at every heartbeat. This reads the rest only if asked. */
 final class LazyEntry extends LogEntry {
-    private @Nullable Supplier<io.kestrel.log.@Nullable LogEntry> loader;
+    private @Nullable Supplier<io.kestrel.log.batch.@Nullable LogEntry> loader;
 
-    LazyEntry(long index, long term, Supplier<io.kestrel.log.@Nullable LogEntry> loader) {
+    LazyEntry(long index, long term, Supplier<io.kestrel.log.batch.@Nullable LogEntry> loader) {
         super(EntryType.ENTRY_TYPE_UNKNOWN);
         setId(new LogId(index, term));
         this.loader = loader;
@@ -50,7 +50,7 @@ final class LazyEntry extends LogEntry {
         var stored = loader.get();
         loader = null;
         if (stored == null || stored.term() != getId().getTerm()) return;
-        if (stored.kind() == io.kestrel.log.LogEntry.Kind.CONFIGURATION) {
+        if (stored.kind() == io.kestrel.log.batch.LogEntry.Kind.CONFIGURATION) {
             Voters voters = EntryCodec.votersIn(stored);
             setType(EntryType.ENTRY_TYPE_CONFIGURATION);
             setPeers(EntryCodec.peers(voters.current()));

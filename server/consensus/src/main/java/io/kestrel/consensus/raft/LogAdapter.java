@@ -21,7 +21,7 @@ final class LogAdapter implements LogStorage {
     private final SegmentLog log;
     private final AddressBook addresses;
     private final AgreedFormat format;
-    private final Durability durability;
+    private final DurableIndexTracker durability;
     private final DamagePolicy damage;
     private final Consumer<LogPoint> onFlushed;
     private final Consumer<Throwable> onFatal;
@@ -31,7 +31,7 @@ final class LogAdapter implements LogStorage {
             SegmentLog log,
             AddressBook addresses,
             AgreedFormat format,
-            Durability durability,
+            DurableIndexTracker durability,
             DamagePolicy damage,
             Consumer<LogPoint> onFlushed,
             Consumer<Throwable> onFatal) {
@@ -49,7 +49,7 @@ final class LogAdapter implements LogStorage {
         check(log.termAt(checkpoint.index()) == checkpoint.term(), "the checkpoint does not fit the repaired log");
         for (long index = checkpoint.index() + 1; index <= log.lastIndex(); index++) {
             var entry = log.entry(index);
-            if (entry.kind() == io.kestrel.log.LogEntry.Kind.CONFIGURATION) {
+            if (entry.kind() == io.kestrel.log.batch.LogEntry.Kind.CONFIGURATION) {
                 configurationsAtBoot.add(EntryCodec.configuration(index, entry.term(), EntryCodec.votersIn(entry)));
             }
             readIfBarrier(entry);
@@ -137,8 +137,8 @@ final class LogAdapter implements LogStorage {
     @Override
     public void shutdown() {}
 
-    private void readIfBarrier(io.kestrel.log.LogEntry entry) {
-        if (entry.kind() != io.kestrel.log.LogEntry.Kind.BARRIER) return;
+    private void readIfBarrier(io.kestrel.log.batch.LogEntry entry) {
+        if (entry.kind() != io.kestrel.log.batch.LogEntry.Kind.BARRIER) return;
         Barrier barrier = Barrier.parse(entry.payload());
         // A node that went back to an older release a moment ago must not help to commit a format that it cannot read.
         format.requireReadable(barrier.format());

@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import io.kestrel.consensus.Listener;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
@@ -47,15 +46,15 @@ public final class Raft {
 
     final Rejoin<RaftReply> rejoin;
     private final String id;
-    private final Surroundings surroundings;
+    private final RaftHost raftHost;
     private final PeerNetwork network;
     private final AddressBook addresses;
     private final Duration electionTimeout;
-    private final OpenNode node;
-    private final Durability durability;
+    private final JRaftInternals node;
+    private final DurableIndexTracker durability;
     private final DamagePolicy damage;
     private final VoteAdapter votes;
-    private final Applier applier;
+    private final RaftStateMachine applier;
     private final RaftSender sender;
     private final ConfigurationEntry firstConfiguration;
     private final AtomicReference<LogPoint> knownCommit = new AtomicReference<>(new LogPoint(0, 0));
@@ -74,10 +73,10 @@ public final class Raft {
             AddressBook addresses,
             Rejoin<RaftReply> rejoin,
             Duration electionTimeout,
-            Listener listener,
-            Surroundings surroundings,
+            CommitListener listener,
+            RaftHost raftHost,
             Executor pool) {
-        this.surroundings = surroundings;
+        this.raftHost = raftHost;
         this.network = network;
         this.addresses = addresses;
         this.rejoin = rejoin;
@@ -91,23 +90,23 @@ public final class Raft {
                 : Voters.NONE;
         firstConfiguration = EntryCodec.configuration(0, 0, firstVoters);
         knownVoters = new KnownVoters(firstConfiguration, firstVoters);
-        durability = new Durability(log, new LogPoint(checkpoint.index(), checkpoint.term()));
+        durability = new DurableIndexTracker(log, new LogPoint(checkpoint.index(), checkpoint.term()));
         damage = new DamagePolicy(this::isApplying, () -> stopping);
-        LogAdapter storage = new LogAdapter(
-                log, addresses, surroundings.format(), durability, damage, this::onFlushed, this::onFatal);
+        LogAdapter storage =
+                new LogAdapter(log, addresses, raftHost.format(), durability, damage, this::onFlushed, this::onFatal);
         storage.readAfter(checkpoint);
         votes = new VoteAdapter(
                 folder, log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);
         rejoin.onStart(votes.getTerm());
-        applier = new Applier(listener, checkpoint.index(), durability, rejoin, surroundings, this::onFatal);
+        applier = new RaftStateMachine(listener, checkpoint.index(), durability, rejoin, raftHost, this::onFatal);
         sender = new RaftSender(this, network, addresses, pool);
-        node = new OpenNode("k" + Long.toHexString(rejoin.credentials().boot()), EntryCodec.peer(id));
+        node = new JRaftInternals("k" + Long.toHexString(rejoin.incarnation().boot()), EntryCodec.peer(id));
         NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
                 .toOptions(sender, applier, firstVoters.current(), electionTimeout);
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
         voters();
-        new RaftReceiver(this, node, surroundings).serveOn(network);
-        pool.execute(() -> Rehearsal.run(node));
+        new RaftReceiver(this, node, raftHost).serveOn(network);
+        pool.execute(() -> LeaderClassPreloader.run(node));
     }
 
     public long term() {
@@ -206,7 +205,7 @@ public final class Raft {
     public CompletableFuture<Long> propose(long term, Barrier barrier) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
         // Every barrier repeats the format, for nodes that were not there when the founders agreed on it.
-        submit(term, barrier.withFormat(surroundings.format().current()).toBytes(), new Applier.Awaited(applied));
+        submit(term, barrier.withFormat(raftHost.format().current()).toBytes(), new RaftStateMachine.Awaited(applied));
         return applied;
     }
 
@@ -245,7 +244,7 @@ public final class Raft {
                 .setServerId(self)
                 .setPeerId(self)
                 .setTerm(highestTerm);
-        node.handleTimeoutNowRequest(request.build(), new RaftReceiver.Answer(rejoin.credentials()));
+        node.handleTimeoutNowRequest(request.build(), new RaftReceiver.Answer(rejoin.incarnation()));
     }
 
     /** Blocks. */
@@ -320,7 +319,7 @@ public final class Raft {
 
     private boolean beginCampaign(long term) {
         if (!rejoin.beginCampaign(term, voters())) return false;
-        surroundings.onElection();
+        raftHost.onElection();
         return true;
     }
 
@@ -339,6 +338,6 @@ public final class Raft {
     }
 
     private void onFatal(Throwable failure) {
-        if (!stopping) surroundings.onFatal(failure);
+        if (!stopping) raftHost.onFatal(failure);
     }
 }

@@ -14,7 +14,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;
@@ -35,37 +35,41 @@ final class RaftReceiver {
     private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
     private final Raft raft;
-    private final OpenNode node;
-    private final Surroundings surroundings;
+    private final JRaftInternals node;
+    private final RaftHost raftHost;
     // A stalled disk can hold JRaft's lock for ever. These bound the threads that wait for it.
     private final ReentrantLock appending = new ReentrantLock();
     private final Executor heartbeats;
     private final Executor elections;
 
-    RaftReceiver(Raft raft, OpenNode node, Surroundings surroundings) {
+    RaftReceiver(Raft raft, JRaftInternals node, RaftHost raftHost) {
         this.raft = raft;
         this.node = node;
-        this.surroundings = surroundings;
+        this.raftHost = raftHost;
         heartbeats = oneAtATime(node.getServerId().getIp() + "-heartbeats");
         elections = oneAtATime(node.getServerId().getIp() + "-votes");
     }
 
     void serveOn(PeerNetwork network) {
-        serve(network, Services.ENTRIES, AppendEntriesRequest.parser(), Runnable::run, this::onEntries);
-        serve(network, Services.HEARTBEAT, AppendEntriesRequest.parser(), heartbeats, this::append);
-        serve(network, Services.VOTE, RequestVoteRequest.parser(), elections, this::onVote);
-        serve(network, Services.TIMEOUT_NOW, TimeoutNowRequest.parser(), elections, this::onTimeoutNow);
+        serve(network, ConsensusServices.ENTRIES, AppendEntriesRequest.parser(), Runnable::run, this::onEntries);
+        serve(network, ConsensusServices.RAFT_HEARTBEAT, AppendEntriesRequest.parser(), heartbeats, this::append);
+        serve(network, ConsensusServices.VOTE, RequestVoteRequest.parser(), elections, this::onVote);
+        serve(network, ConsensusServices.TIMEOUT_NOW, TimeoutNowRequest.parser(), elections, this::onTimeoutNow);
     }
 
     static void stopServing(PeerNetwork network) {
-        List.of(Services.ENTRIES, Services.HEARTBEAT, Services.VOTE, Services.TIMEOUT_NOW)
+        List.of(
+                        ConsensusServices.ENTRIES,
+                        ConsensusServices.RAFT_HEARTBEAT,
+                        ConsensusServices.VOTE,
+                        ConsensusServices.TIMEOUT_NOW)
                 .forEach(network::stopServing);
     }
 
     private <T> void serve(
             PeerNetwork network, int service, Parser<T> parser, Executor executor, BiConsumer<T, Answer> handler) {
         network.serveWithinHistory(service, bytes -> {
-            Answer answer = new Answer(raft.rejoin.credentials());
+            Answer answer = new Answer(raft.rejoin.incarnation());
             executor.execute(() -> {
                 try {
                     CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
@@ -98,14 +102,14 @@ final class RaftReceiver {
                         () -> Optional.ofNullable(node.handleAppendEntriesRequest(request, answer)))
                 .orElse(null);
         if (request.getTerm() == raft.term())
-            surroundings.onLeaderSeen(EntryCodec.id(request.getServerId()), request.getTerm());
+            raftHost.onLeaderSeen(EntryCodec.id(request.getServerId()), request.getTerm());
         if (refusal != null) answer.sendResponse(refusal);
     }
 
     private void onVote(RequestVoteRequest request, Answer answer) {
         requireAddressee(request.getPeerId());
-        if (!surroundings.canVote()) throw Raft.unavailable("this voter's disk is stalled");
-        if (request.getTerm() > raft.term()) surroundings.onElection();
+        if (!raftHost.canVote()) throw Raft.unavailable("this voter's disk is stalled");
+        if (request.getTerm() > raft.term()) raftHost.onElection();
         RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
         boolean granted = response.getGranted() && raft.rejoin.mayGrant(request.getTerm());
         answer.sendResponse(response.toBuilder().setGranted(granted).build());
@@ -113,7 +117,7 @@ final class RaftReceiver {
 
     private void onTimeoutNow(TimeoutNowRequest request, Answer answer) {
         requireAddressee(request.getPeerId());
-        if (!surroundings.canVote()) throw Raft.unavailable("this voter's disk is stalled");
+        if (!raftHost.canVote()) throw Raft.unavailable("this voter's disk is stalled");
         Message refusal = node.handleTimeoutNowRequest(request, answer);
         if (refusal != null) answer.sendResponse(refusal);
     }
@@ -159,20 +163,20 @@ final class RaftReceiver {
     }
 
     static final class Answer extends RpcRequestClosure {
-        private final Credentials credentials;
+        private final Incarnation incarnation;
         private final CompletableFuture<byte[]> bytes = new CompletableFuture<>();
 
-        Answer(Credentials credentials) {
+        Answer(Incarnation incarnation) {
             super(null);
-            this.credentials = credentials;
+            this.incarnation = incarnation;
         }
 
         @Override
         public void sendResponse(Message response) {
             int size = response.getSerializedSize();
-            byte[] reply = Arrays.copyOf(credentials.writeTo(new Encoder()).toBytes(), Credentials.BYTES + size);
+            byte[] reply = Arrays.copyOf(incarnation.writeTo(new Encoder()).toBytes(), Incarnation.BYTES + size);
             try {
-                response.writeTo(CodedOutputStream.newInstance(reply, Credentials.BYTES, size));
+                response.writeTo(CodedOutputStream.newInstance(reply, Incarnation.BYTES, size));
                 bytes.complete(reply);
             } catch (IOException e) {
                 bytes.completeExceptionally(e);

@@ -14,7 +14,7 @@ import com.google.protobuf.Parser;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.rejoin.Campaign;
-import io.kestrel.consensus.rejoin.Credentials;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.MalformedException;
@@ -34,7 +34,7 @@ final class RaftSender {
 
     final SendWindow window = new SendWindow();
 
-    private final CatchUpPace pace = new CatchUpPace(System.nanoTime());
+    private final CatchUpRateLimiter pace = new CatchUpRateLimiter(System.nanoTime());
     private final Raft raft;
     private final PeerNetwork network;
     private final AddressBook addresses;
@@ -60,8 +60,14 @@ final class RaftSender {
                         timeout,
                         window.holding(append.getTerm(), append.getData().size(), callback));
             case AppendEntriesRequest _ ->
-                sendControl(peer, Services.HEARTBEAT, request, AppendEntriesResponse.parser(), timeout, callback);
-            // Elections begin with a canvass of our own, so JRaft's pre-votes always lose.
+                sendControl(
+                        peer,
+                        ConsensusServices.RAFT_HEARTBEAT,
+                        request,
+                        AppendEntriesResponse.parser(),
+                        timeout,
+                        callback);
+            // Elections begin with a pre-vote of our own, so JRaft's pre-votes always lose.
             case RequestVoteRequest vote
             when vote.getPreVote() ->
                 release(List.of(new RaftReply(
@@ -72,7 +78,8 @@ final class RaftSender {
                                 .build())));
             case RequestVoteRequest vote -> requestVote(peer, vote, callback);
             case TimeoutNowRequest _ ->
-                sendControl(peer, Services.TIMEOUT_NOW, request, TimeoutNowResponse.parser(), timeout, callback);
+                sendControl(
+                        peer, ConsensusServices.TIMEOUT_NOW, request, TimeoutNowResponse.parser(), timeout, callback);
             default -> fail(callback, request.getClass().getSimpleName() + " is not used");
         }
     }
@@ -96,7 +103,7 @@ final class RaftSender {
         call(
                 peer,
                 Lane.ENTRIES,
-                Services.ENTRIES,
+                ConsensusServices.ENTRIES,
                 append,
                 AppendEntriesResponse.parser(),
                 timeout,
@@ -132,7 +139,7 @@ final class RaftSender {
         call(
                 peer,
                 Lane.CONTROL,
-                Services.VOTE,
+                ConsensusServices.VOTE,
                 vote,
                 RequestVoteResponse.parser(),
                 raft.voteTimeout(),
@@ -167,7 +174,7 @@ final class RaftSender {
             Parser<T> parser,
             Duration timeout,
             InvokeCallback callback,
-            BiConsumer<Credentials, T> onReply) {
+            BiConsumer<Incarnation, T> onReply) {
         String address = addresses.of(peer);
         if (address == null) {
             fail(callback, "no address is known for " + peer);
@@ -180,8 +187,8 @@ final class RaftSender {
                 return;
             }
             try {
-                Credentials from = Credentials.readFrom(new Decoder(bytes));
-                onReply.accept(from, parser.parseFrom(bytes, Credentials.BYTES, bytes.length - Credentials.BYTES));
+                Incarnation from = Incarnation.readFrom(new Decoder(bytes));
+                onReply.accept(from, parser.parseFrom(bytes, Incarnation.BYTES, bytes.length - Incarnation.BYTES));
             } catch (InvalidProtocolBufferException | MalformedException e) {
                 fail(callback, "the reply is malformed");
             }

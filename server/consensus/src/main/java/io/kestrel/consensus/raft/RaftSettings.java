@@ -29,7 +29,8 @@ record RaftSettings(LogAdapter log, VoteAdapter votes, Checkpoint checkpoint, Ru
     private static final FixedThreadsExecutorGroup UNUSED_EXECUTORS =
             DefaultFixedThreadsExecutorGroupFactory.INSTANCE.newExecutorGroup(1, "jraft-unused", 16);
 
-    NodeOptions toOptions(RaftSender sender, Applier applier, List<String> firstVoters, Duration electionTimeout) {
+    NodeOptions toOptions(
+            RaftSender sender, RaftStateMachine applier, List<String> firstVoters, Duration electionTimeout) {
         int timeoutMillis = Math.toIntExact(TIMEOUT_FACTOR * electionTimeout.toMillis());
         NodeOptions options = new RpcPlugin.OptionsWithTransport(sender);
         options.setServiceFactory(this);

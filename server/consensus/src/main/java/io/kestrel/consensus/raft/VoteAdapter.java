@@ -5,7 +5,7 @@ import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Vote;
-import io.kestrel.log.Disk;
+import io.kestrel.log.io.Disk;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -73,23 +73,23 @@ public final class Campaign<R> {
      * What a peer's reply is worth in this term, or null for nothing. Every doubtful process on the roster was running when
      * it froze, so only the tolerated few can be wrong. Without it, one rollback after another could each add a reply.
      */
-    public @Nullable Standing worth(String peer, Credentials credentials) {
+    public @Nullable Standing worth(String peer, Incarnation incarnation) {
         Long known = roster.get(peer);
-        boolean counts = credentials.standing().trusted() || (known != null && known == credentials.boot());
-        return counts ? credentials.standing() : null;
+        boolean counts = incarnation.standing().trusted() || (known != null && known == incarnation.boot());
+        return counts ? incarnation.standing() : null;
     }
 
-    public synchronized List<R> onVote(String peer, Credentials credentials, R reply, Voters voters, long nowNanos) {
-        promise(peer, worth(peer, credentials), VOTE);
+    public synchronized List<R> onVote(String peer, Incarnation incarnation, R reply, Voters voters, long nowNanos) {
+        promise(peer, worth(peer, incarnation), VOTE);
         held.add(new Held<>(reply, VOTE, nowNanos));
         return release(voters);
     }
 
     /** @param index the last entry acknowledged, which must be of this term: others commit nothing by being counted */
     public synchronized List<R> onAck(
-            String peer, Credentials credentials, long index, R reply, Voters voters, long nowNanos) {
-        promise(peer, worth(peer, credentials), index);
-        boolean plain = ownStanding.trusted() && credentials.standing().trusted();
+            String peer, Incarnation incarnation, long index, R reply, Voters voters, long nowNanos) {
+        promise(peer, worth(peer, incarnation), index);
+        boolean plain = ownStanding.trusted() && incarnation.standing().trusted();
         if (plain && held.isEmpty()) return List.of(reply);
         if (!plain) held.add(new Held<>(reply, index, nowNanos));
         List<R> released = release(voters);

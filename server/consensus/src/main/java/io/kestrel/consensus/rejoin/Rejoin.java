@@ -19,37 +19,37 @@ public final class Rejoin<R> {
     private final String id;
     private final Quorum quorum;
     private final Map<String, Long> knownBoots = new ConcurrentHashMap<>();
-    private volatile Credentials credentials;
-    private volatile Grants grants = new Grants(Long.MAX_VALUE);
+    private volatile Incarnation incarnation;
+    private volatile VoteGrants grants = new VoteGrants(Long.MAX_VALUE);
     private volatile @Nullable Campaign<R> campaign;
     private volatile long ownBarrierIndex = NO_BARRIER;
 
-    /** @param credentials with a boot id that no process has had before (rule 1) */
-    public Rejoin(String id, Credentials credentials, Quorum quorum) {
+    /** @param incarnation with a boot id that no process has had before (rule 1) */
+    public Rejoin(String id, Incarnation incarnation, Quorum quorum) {
         this.id = id;
-        this.credentials = credentials;
+        this.incarnation = incarnation;
         this.quorum = quorum;
     }
 
-    public Credentials credentials() {
-        return credentials;
+    public Incarnation incarnation() {
+        return incarnation;
     }
 
     public Standing standing() {
-        return credentials.standing();
+        return incarnation.standing();
     }
 
     /** A process's standing only ever rises. */
     public synchronized void raiseTo(Standing standing) {
-        if (standing.compareTo(standing()) > 0) credentials = new Credentials(credentials.boot(), standing);
+        if (standing.compareTo(standing()) > 0) incarnation = new Incarnation(incarnation.boot(), standing);
     }
 
     /** The disk has been read, and knows of this term. No vote leaves before. */
     public void onStart(long storedTerm) {
-        grants = new Grants(storedTerm);
+        grants = new VoteGrants(storedTerm);
     }
 
-    public void onPeerHeard(String peer, Credentials theirs) {
+    public void onPeerHeard(String peer, Incarnation theirs) {
         knownBoots.put(peer, theirs.boot());
     }
 
@@ -74,14 +74,14 @@ public final class Rejoin<R> {
     }
 
     /** A peer has granted its vote. */
-    public List<R> onVote(long term, String peer, Credentials from, R reply, Voters voters, long nowNanos) {
+    public List<R> onVote(long term, String peer, Incarnation from, R reply, Voters voters, long nowNanos) {
         Campaign<R> own = campaignFor(term);
         return own == null ? List.of() : own.onVote(peer, from, reply, voters, nowNanos);
     }
 
     /** A peer has stored entries through {@code last}, which is not yet committed, for this node as leader of {@code term}. */
     public List<R> onAck(
-            long term, String peer, Credentials from, LogPoint last, R reply, Voters voters, long nowNanos) {
+            long term, String peer, Incarnation from, LogPoint last, R reply, Voters voters, long nowNanos) {
         // Entries of earlier terms commit nothing by being counted.
         if (last.term() != term) return List.of(reply);
         Campaign<R> own = campaignFor(term);
@@ -108,7 +108,7 @@ public final class Rejoin<R> {
 
     /** For the thread that applies. */
     public void onApplied(Barrier barrier, long index) {
-        if (ownBarrierIndex == NO_BARRIER && barrier.boots().contains(credentials.boot())) ownBarrierIndex = index;
+        if (ownBarrierIndex == NO_BARRIER && barrier.boots().contains(incarnation.boot())) ownBarrierIndex = index;
     }
 
     /** Rule 5. The barrier must be on disk too, or a restart now would leave an old disk that passed for a whole one. */

@@ -22,9 +22,9 @@ class CampaignTest {
     void inAColdStartEveryVoteIsHeldUntilTheLast() {
         Campaign<String> campaign = campaign(UNCONFIRMED);
 
-        assertThat(campaign.onVote("b", new Credentials(2, UNCONFIRMED), "b", THREE, 0))
+        assertThat(campaign.onVote("b", new Incarnation(2, UNCONFIRMED), "b", THREE, 0))
                 .isEmpty();
-        assertThat(campaign.onVote("c", new Credentials(3, LOST_DATA), "c", THREE, 0))
+        assertThat(campaign.onVote("c", new Incarnation(3, LOST_DATA), "c", THREE, 0))
                 .containsExactly("b", "c");
     }
 
@@ -32,9 +32,9 @@ class CampaignTest {
     void aProcessThatStartedAfterTheRosterFrozeCountsForNothing() {
         Campaign<String> campaign = campaign(UNCONFIRMED);
 
-        campaign.onVote("b", new Credentials(2, UNCONFIRMED), "b", THREE, 0);
+        campaign.onVote("b", new Incarnation(2, UNCONFIRMED), "b", THREE, 0);
 
-        assertThat(campaign.onVote("c", new Credentials(99, UNCONFIRMED), "c", THREE, 5))
+        assertThat(campaign.onVote("c", new Incarnation(99, UNCONFIRMED), "c", THREE, 5))
                 .isEmpty();
         assertThat(campaign.expire(1)).containsExactly("b");
     }
@@ -43,9 +43,9 @@ class CampaignTest {
     void anUnconfirmedAckWaitsForTheLeadersOwnDiskToo() {
         Campaign<String> campaign = campaign(CONFIRMED);
 
-        assertThat(campaign.onAck("b", new Credentials(2, UNCONFIRMED), 10, "b", THREE, 0))
+        assertThat(campaign.onAck("b", new Incarnation(2, UNCONFIRMED), 10, "b", THREE, 0))
                 .isEmpty();
-        assertThat(campaign.onAck("c", new Credentials(3, CONFIRMED), 10, "c", THREE, 0))
+        assertThat(campaign.onAck("c", new Incarnation(3, CONFIRMED), 10, "c", THREE, 0))
                 .containsExactly("c");
         assertThat(campaign.onFlushed(9, THREE)).isEmpty();
         assertThat(campaign.onFlushed(10, THREE)).containsExactly("b");
@@ -56,17 +56,17 @@ class CampaignTest {
         Voters changing = new Voters(List.of("a", "d", "c"), THREE.current());
         Campaign<String> campaign = campaign(CONFIRMED);
 
-        campaign.onVote("d", new Credentials(4, CONFIRMED), "d", changing, 0);
+        campaign.onVote("d", new Incarnation(4, CONFIRMED), "d", changing, 0);
 
-        assertThat(campaign.onVote("b", new Credentials(2, UNCONFIRMED), "b", changing, 0))
+        assertThat(campaign.onVote("b", new Incarnation(2, UNCONFIRMED), "b", changing, 0))
                 .isEmpty();
-        assertThat(campaign.onVote("c", new Credentials(3, UNCONFIRMED), "c", changing, 0))
+        assertThat(campaign.onVote("c", new Incarnation(3, UNCONFIRMED), "c", changing, 0))
                 .containsExactly("d", "b", "c");
     }
 
     @Test
     void aVoteLeavesOnceATermAndNotInTheTermThatWasStored() {
-        Grants grants = new Grants(4);
+        VoteGrants grants = new VoteGrants(4);
 
         assertThat(LongStream.of(4, 5, 5, 6).mapToObj(grants::release)).containsExactly(false, true, false, true);
     }

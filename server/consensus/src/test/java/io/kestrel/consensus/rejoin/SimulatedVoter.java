@@ -23,9 +23,9 @@ final class SimulatedVoter {
 
     final String id;
     Disk disk;
-    Credentials credentials;
+    Incarnation incarnation;
     private final Simulation world;
-    private final Grants grants;
+    private final VoteGrants grants;
     private final Map<String, Long> knownBoots = new TreeMap<>();
     private final Set<String> votes = new TreeSet<>();
     private final Map<String, Integer> matched = new TreeMap<>();
@@ -43,19 +43,19 @@ final class SimulatedVoter {
         this.world = world;
         log = disk.log;
         term = Math.max(disk.votedTerm, termAt(log, log.size()));
-        grants = new Grants(term);
+        grants = new VoteGrants(term);
         Standing standing =
                 disk.lostData && !world.has(Bug.LOSS_IS_NOT_MARKED) ? Standing.LOST_DATA : Standing.UNCONFIRMED;
-        credentials = new Credentials(boot, world.has(Bug.RULES_OFF) ? Standing.VOUCHED : standing);
+        incarnation = new Incarnation(boot, world.has(Bug.RULES_OFF) ? Standing.VOUCHED : standing);
     }
 
     boolean leads() {
         return leads;
     }
 
-    /** A canvass, or a pulse's echo. */
+    /** A pre-vote, or a heartbeat's response. */
     void hear(SimulatedVoter peer) {
-        knownBoots.put(peer.id, peer.credentials.boot());
+        knownBoots.put(peer.id, peer.incarnation.boot());
         term(peer.term);
     }
 
@@ -64,7 +64,7 @@ final class SimulatedVoter {
         term(term + 1);
         flush();
         disk = new Disk(term, id, log, disk.lostData);
-        Campaign<Runnable> mine = new Campaign<>(id, credentials.standing(), term, knownBoots, world.quorum);
+        Campaign<Runnable> mine = new Campaign<>(id, incarnation.standing(), term, knownBoots, world.quorum);
         campaign = mine;
         votes.clear();
         votes.add(id);
@@ -117,7 +117,7 @@ final class SimulatedVoter {
         if (!leads || mine == null) return;
         List<Entry> sent = log;
         int commit = committed;
-        confirmIfNeeded(credentials);
+        confirmIfNeeded(incarnation);
         world.askOthers(this, peer -> peer.onEntries(mine.term(), sent, commit), (peer, from, accepted) -> {
             if (!accepted || !mine.equals(campaign)) return;
             confirmIfNeeded(from);
@@ -128,36 +128,36 @@ final class SimulatedVoter {
     }
 
     /** JRaft's names the last entry sent, and tells of commits up to that one. Its reply counts for nothing. */
-    void heartbeat(int lastSent) {
+    void raftHeartbeat(int lastSent) {
         if (!leads) return;
         long leaderTerm = term;
         int index = Math.min(lastSent, log.size());
         long termThere = termAt(log, index);
         int commit = Math.min(committed, index);
-        world.askOthers(this, peer -> peer.onHeartbeat(leaderTerm, index, termThere, commit), (_, _, _) -> {});
+        world.askOthers(this, peer -> peer.onRaftHeartbeat(leaderTerm, index, termThere, commit), (_, _, _) -> {});
     }
 
-    private boolean onHeartbeat(long leaderTerm, int index, long termThere, int commit) {
+    private boolean onRaftHeartbeat(long leaderTerm, int index, long termThere, int commit) {
         if (leaderTerm < term) return false;
         term(leaderTerm);
         resign();
-        if (holds(index, termThere) || world.has(Bug.HEARTBEATS_ARE_BELIEVED)) learnCommit(commit);
+        if (holds(index, termThere) || world.has(Bug.RAFT_HEARTBEATS_ARE_BELIEVED)) learnCommit(commit);
         return true;
     }
 
-    /** Our own names a committed entry of this term and changes no term. Its echo brings a restarted process its barrier. */
-    void pulse() {
+    /** Our own names a committed entry of this term and changes no term. Its response brings a restarted process its barrier. */
+    void heartbeat() {
         Campaign<Runnable> mine = campaign;
         if (!leads || mine == null) return;
         int commit = termAt(log, committed) == term ? committed : 0;
-        world.askOthers(this, peer -> peer.onPulse(mine.term(), commit), (_, from, _) -> {
+        world.askOthers(this, peer -> peer.onHeartbeat(mine.term(), commit), (_, from, _) -> {
             if (mine.equals(campaign)) confirmIfNeeded(from);
         });
     }
 
-    private boolean onPulse(long leaderTerm, int commit) {
+    private boolean onHeartbeat(long leaderTerm, int commit) {
         if (leaderTerm < term || leads) return false;
-        if (holds(commit, leaderTerm) || world.has(Bug.PULSES_ARE_BELIEVED)) learnCommit(commit);
+        if (holds(commit, leaderTerm) || world.has(Bug.HEARTBEATS_ARE_BELIEVED)) learnCommit(commit);
         return true;
     }
 
@@ -171,12 +171,12 @@ final class SimulatedVoter {
 
     /** Without accepting a loss, so a node that knows of one refuses. It may come in the middle of a campaign. */
     void vouch() {
-        if (credentials.standing() != Standing.UNCONFIRMED) return;
-        credentials = new Credentials(credentials.boot(), Standing.VOUCHED);
+        if (incarnation.standing() != Standing.UNCONFIRMED) return;
+        incarnation = new Incarnation(incarnation.boot(), Standing.VOUCHED);
         if (campaign != null) run(campaign.onOwnStanding(Standing.VOUCHED, world.voters));
     }
 
-    private void confirmIfNeeded(Credentials process) {
+    private void confirmIfNeeded(Incarnation process) {
         boolean needed = process.standing() != Standing.CONFIRMED;
         if (needed && log.stream().noneMatch(entry -> entry.confirms == process.boot())) propose(process.boot());
     }
@@ -208,9 +208,9 @@ final class SimulatedVoter {
     private void applyThrough(int index) {
         committed = index;
         world.onApplied(log.subList(0, index));
-        boolean holdsBarrier = disk.log.stream().limit(index).anyMatch(entry -> entry.confirms == credentials.boot());
-        if (credentials.standing() == Standing.CONFIRMED || !holdsBarrier) return;
-        credentials = new Credentials(credentials.boot(), Standing.CONFIRMED);
+        boolean holdsBarrier = disk.log.stream().limit(index).anyMatch(entry -> entry.confirms == incarnation.boot());
+        if (incarnation.standing() == Standing.CONFIRMED || !holdsBarrier) return;
+        incarnation = new Incarnation(incarnation.boot(), Standing.CONFIRMED);
         disk = new Disk(disk.votedTerm, disk.votedFor, disk.log, false);
         world.onConfirmed(id);
         if (campaign != null) run(campaign.onOwnStanding(Standing.CONFIRMED, world.voters));
@@ -221,7 +221,7 @@ final class SimulatedVoter {
         if (!leads || mine == null || termAt(log, committed) != term) return;
         int answer = committed;
         int owed = world.committedCount();
-        Map<String, Standing> agreeing = new TreeMap<>(Map.of(id, credentials.standing()));
+        Map<String, Standing> agreeing = new TreeMap<>(Map.of(id, incarnation.standing()));
         world.askOthers(this, peer -> peer.term <= mine.term(), (peer, from, agrees) -> {
             Standing worth = world.has(Bug.READS_COUNT_EVERYONE) ? Standing.CONFIRMED : mine.worth(peer, from);
             if (agrees && worth != null) agreeing.put(peer, worth);

@@ -30,12 +30,12 @@ final class Simulation {
         VOTES_ARE_REPEATED,
         READS_COUNT_EVERYONE,
         OLD_DISKS_ARE_VOUCHED_FOR,
-        HEARTBEATS_ARE_BELIEVED,
-        PULSES_ARE_BELIEVED
+        RAFT_HEARTBEATS_ARE_BELIEVED,
+        HEARTBEATS_ARE_BELIEVED
     }
 
     interface OnReply {
-        void accept(String peer, Credentials credentials, boolean yes);
+        void accept(String peer, Incarnation incarnation, boolean yes);
     }
 
     private record Message(long dueAt, long serial, Runnable delivery) {}
@@ -73,7 +73,7 @@ final class Simulation {
         }
     }
 
-    /** Adds heartbeats, pulses and an operator who vouches for sound disks. A vouched node skips some rules, so both ways are run. */
+    /** Adds JRaft's heartbeats, our own and an operator who vouches for sound disks. A vouched node skips some rules, so both ways are run. */
     Simulation attended() {
         attended = true;
         return this;
@@ -104,9 +104,9 @@ final class Simulation {
         int dice = random.nextInt(100);
         if (dice < 12) {
             if (node.leads()) return;
-            boolean canvassed = random.nextInt(4) > 0;
+            boolean preVoted = random.nextInt(4) > 0;
             voters.all().stream()
-                    .filter(peer -> canvassed && reaches(node.id, peer))
+                    .filter(peer -> preVoted && reaches(node.id, peer))
                     .forEach(peer -> node.hear(process(peer)));
             Objects.requireNonNull(copies.get(node.id)).add(node.disk);
             node.stand();
@@ -135,8 +135,8 @@ final class Simulation {
 
     private void attend(SimulatedVoter node) {
         int dice = random.nextInt(20);
-        if (dice < 5) node.heartbeat(random.nextInt(2 * committed.size() + 1));
-        else if (dice < 10) node.pulse();
+        if (dice < 5) node.raftHeartbeat(random.nextInt(2 * committed.size() + 1));
+        else if (dice < 10) node.heartbeat();
         else if (dice < 12 && (!bad.contains(node.id) || has(Bug.OLD_DISKS_ARE_VOUCHED_FOR))) node.vouch();
     }
 
@@ -173,7 +173,7 @@ final class Simulation {
             if (candidate.leads()) break;
         }
         calm = false;
-        return processes.values().stream().allMatch(node -> node.credentials.standing() == Standing.CONFIRMED);
+        return processes.values().stream().allMatch(node -> node.incarnation.standing() == Standing.CONFIRMED);
     }
 
     private void boot(String id, Disk disk) {
@@ -185,7 +185,7 @@ final class Simulation {
         for (String peer : voters.all()) {
             if (peer.equals(from.id)) continue;
             send(from.id, peer, () -> {
-                Credentials before = process(peer).credentials;
+                Incarnation before = process(peer).incarnation;
                 boolean yes = request.test(process(peer));
                 send(peer, from.id, () -> {
                     if (process(from.id).equals(from)) onReply.accept(peer, before, yes);

@@ -60,7 +60,7 @@ class SimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"OLD_DISKS_ARE_VOUCHED_FOR", "HEARTBEATS_ARE_BELIEVED", "PULSES_ARE_BELIEVED"})
+    @EnumSource(names = {"OLD_DISKS_ARE_VOUCHED_FOR", "RAFT_HEARTBEATS_ARE_BELIEVED", "HEARTBEATS_ARE_BELIEVED"})
     void aBugPlantedInThoseIsCaught(Bug bug) {
         assertThat(LongStream.range(0, 100_000)
                         .anyMatch(seed -> !new Simulation(seed, 3, 1, bug)

@@ -38,7 +38,7 @@ public final class AuditLog {
     }
 
     /** @param pass null if the caller showed no token that this node knows */
-    public void denied(@Nullable Pass pass, String call, @Nullable SocketAddress from, String reason) {
+    public void denied(@Nullable TokenState pass, String call, @Nullable SocketAddress from, String reason) {
         String holder = pass == null ? "a caller with no known token" : pass.holder();
         long skipped = denials.computeIfAbsent(holder, _ -> new RateLimit(DENIALS_PER_WINDOW))
                 .tryAcquire(nanoTime.getAsLong());

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param call the method or route, as the audit log names it
  */
 public record Permit(
-        Pass pass, Grant needed, String call, @Nullable SocketAddress from, AuditLog audit) {
+        TokenState pass,
+        Grant needed,
+        String call,
+        @Nullable SocketAddress from,
+        AuditLog audit) {
     public Permit require() {
         require(needed);
         return this;

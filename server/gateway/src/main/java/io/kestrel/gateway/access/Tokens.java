@@ -14,9 +14,9 @@ public final class Tokens {
     private static final String SCHEME = "Bearer ";
     private static final Tokens NOT_ASKED_FOR = new Tokens();
 
-    private record Entry(byte[] hash, Pass pass) {}
+    private record Entry(byte[] hash, TokenState pass) {}
 
-    private Map<String, Pass> passesByHash = Map.of();
+    private Map<String, TokenState> passesByHash = Map.of();
     private volatile List<Entry> entries = List.of();
 
     Tokens() {}
@@ -27,11 +27,11 @@ public final class Tokens {
     }
 
     /** Takes an Authorization header. No message ever quotes it. */
-    public Pass identify(@Nullable String authorization) {
-        if (equals(NOT_ASKED_FOR)) return Pass.ANYONE;
+    public TokenState identify(@Nullable String authorization) {
+        if (equals(NOT_ASKED_FOR)) return TokenState.ANYONE;
         if (authorization == null) throw unauthenticated("is missing; send 'Authorization: Bearer TOKEN'");
         byte[] hash = Token.hash(secretIn(authorization));
-        Pass found = null;
+        TokenState found = null;
         // No early exit, so that the time taken says nothing about any hash.
         for (Entry entry : entries) {
             if (MessageDigest.isEqual(entry.hash, hash)) found = entry.pass;
@@ -46,10 +46,10 @@ public final class Tokens {
         for (Token token : tokens)
             byHash.merge(token.sha256(), token, (a, b) -> a.grant().compareTo(b.grant()) <= 0 ? a : b);
 
-        Map<String, Pass> earlier = passesByHash;
-        Map<String, Pass> passes = new HashMap<>();
+        Map<String, TokenState> earlier = passesByHash;
+        Map<String, TokenState> passes = new HashMap<>();
         earlier.forEach((hash, pass) -> pass.change(byHash.get(hash)));
-        byHash.forEach((hash, token) -> passes.put(hash, earlier.getOrDefault(hash, Pass.of(token))));
+        byHash.forEach((hash, token) -> passes.put(hash, earlier.getOrDefault(hash, TokenState.of(token))));
         passesByHash = passes;
         entries = passes.entrySet().stream()
                 .map(pass -> new Entry(HexFormat.of().parseHex(pass.getKey()), pass.getValue()))

@@ -5,8 +5,8 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.model.Matches;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.StoredEvent;
-import io.kestrel.node.Heap;
-import io.kestrel.node.Subscription;
+import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.api.Subscription;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  */
 final class PagePool {
     /** The store ends a page at its size, with one event of up to a megabyte beyond that. */
-    private static final int LARGEST_PAGE_KIB = (Heap.PAGE_BYTES >> 10) + 1250;
+    private static final int LARGEST_PAGE_KIB = (HeapLimits.PAGE_BYTES >> 10) + 1250;
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
     private static final long PATIENCE_MILLIS = 50;

@@ -2,7 +2,7 @@ package io.kestrel.gateway.call;
 
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
-import io.kestrel.node.Heap;
+import io.kestrel.node.api.HeapLimits;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -44,7 +44,7 @@ public final class SizeEstimator {
     public RuntimeException verdict() {
         if (largestDataBytes > Limits.DATA_BYTES) return over("hold data of", largestDataBytes, Limits.DATA_BYTES);
         if (bytes > Limits.APPEND_BYTES) return over("hold", bytes, Limits.APPEND_BYTES);
-        if (events <= Limits.EVENTS_PER_APPEND) return Heap.tooSmall();
+        if (events <= Limits.EVENTS_PER_APPEND) return HeapLimits.tooSmall();
         return InvalidRequestException.tooLarge(
                 "events", "a request may hold " + Limits.EVENTS_PER_APPEND + " events; split it");
     }

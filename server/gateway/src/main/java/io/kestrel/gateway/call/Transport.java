@@ -1,7 +1,7 @@
 package io.kestrel.gateway.call;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.kestrel.gateway.access.Lobby;
+import io.kestrel.gateway.access.PreAuthLimiter;
 import io.kestrel.model.StartupException;
 import io.kestrel.protocol.loop.NappingIo;
 import io.netty.channel.Channel;
@@ -66,13 +66,13 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Listeners whose new connections all pass through the lobby. */
-    public ChannelFactory<ServerChannel> listeners(Lobby lobby) {
+    public ChannelFactory<ServerChannel> listeners(PreAuthLimiter preAuthLimiter) {
         return () -> {
             ServerChannel listener = epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
             listener.config()
                     .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
                     .maxMessagesPerRead(ACCEPTS_PER_TURN);
-            listener.pipeline().addLast(lobby);
+            listener.pipeline().addLast(preAuthLimiter);
             return listener;
         };
     }
@@ -82,7 +82,8 @@ public final class Transport implements AutoCloseable {
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Integer.MAX_VALUE;
-        return Math.clamp(Math.min(files / 3, Runtime.getRuntime().maxMemory() / Lobby.CONNECTION_BYTES), 16, 100_000);
+        return Math.clamp(
+                Math.min(files / 3, Runtime.getRuntime().maxMemory() / PreAuthLimiter.CONNECTION_BYTES), 16, 100_000);
     }
 
     /** How long ago the connection's latest bytes reached this machine, or zero if the kernel does not tell. */

@@ -5,7 +5,7 @@ import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.Position;
-import io.kestrel.node.Administration;
+import io.kestrel.node.api.Administration;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.FromWire;

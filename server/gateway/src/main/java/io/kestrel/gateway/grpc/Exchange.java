@@ -10,7 +10,7 @@ import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Client;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.Caller;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;

@@ -10,7 +10,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
-import io.kestrel.gateway.access.Entrance;
+import io.kestrel.gateway.access.AccessControl;
 import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
@@ -18,8 +18,8 @@ import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.Administration;
-import io.kestrel.node.Heap;
+import io.kestrel.node.api.Administration;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -63,7 +63,7 @@ public final class GrpcServer implements AutoCloseable {
     public static GrpcServer open(
             InetSocketAddress address,
             Transport transport,
-            Entrance entrance,
+            AccessControl accessControl,
             AdmissionControl admission,
             Administration admin,
             ServerServiceDefinition guest) {
@@ -73,21 +73,21 @@ public final class GrpcServer implements AutoCloseable {
                 HealthService.bind(admission),
                 ProtoReflectionServiceV1.newInstance().bindService(),
                 guest);
-        ServerTls tls = entrance.tls();
+        ServerTls tls = accessControl.tls();
         return new GrpcServer(Transport.bind(
                 "gRPC",
                 address,
                 () -> NettyServerBuilder.forAddress(address)
                         .bossEventLoopGroup(transport.acceptor())
                         .workerEventLoopGroup(transport.loops())
-                        .channelFactory(transport.listeners(entrance.lobby()))
+                        .channelFactory(transport.listeners(accessControl.preAuthLimiter()))
                         .sslContext(tls == null ? null : tls.grpc())
                         .withOption(ChannelOption.SO_REUSEADDR, true)
                         .withOption(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
                         .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, readBuffers())
                         .directExecutor()
                         .flowControlWindow(WINDOW_BYTES)
-                        .maxInboundMessageSize(Math.min(CallErrors.MAX_MESSAGE_BYTES, Heap.LARGEST_MESSAGE_BYTES))
+                        .maxInboundMessageSize(Math.min(CallErrors.MAX_MESSAGE_BYTES, HeapLimits.LARGEST_MESSAGE_BYTES))
                         .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
                         .maxConnectionIdle(5, TimeUnit.MINUTES)
                         .keepAliveTime(30, TimeUnit.SECONDS)
@@ -105,7 +105,7 @@ public final class GrpcServer implements AutoCloseable {
                         .addStreamTracerFactory(Intake.factory())
                         .intercept(Intake.closingOnExcess(transport))
                         // The last one added runs first.
-                        .intercept(new TokenCheck(entrance))
+                        .intercept(new TokenCheck(accessControl))
                         .addServices(services)
                         .build()
                         .start()));
@@ -113,7 +113,7 @@ public final class GrpcServer implements AutoCloseable {
 
     /** A message that is not yet whole keeps the entire buffer that it came in, and each connection may have one. */
     private static RecvByteBufAllocator readBuffers() {
-        return new AdaptiveRecvByteBufAllocator(64, 2 << 10, Heap.PAGE_BYTES / 32);
+        return new AdaptiveRecvByteBufAllocator(64, 2 << 10, HeapLimits.PAGE_BYTES / 32);
     }
 
     public InetSocketAddress address() {

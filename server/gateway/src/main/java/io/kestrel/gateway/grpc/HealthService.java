@@ -6,7 +6,7 @@ import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
-import io.kestrel.node.EventStore;
+import io.kestrel.node.api.EventStore;
 import java.time.Duration;
 import java.util.function.Consumer;
 

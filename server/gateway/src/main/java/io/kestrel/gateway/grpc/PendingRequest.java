@@ -10,7 +10,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.Caller;
+import io.kestrel.node.api.Caller;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RepliesMessage;

@@ -4,8 +4,8 @@ import io.grpc.ServerCall;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Budget;
 import io.kestrel.model.Member;
-import io.kestrel.node.EventStore;
-import io.kestrel.node.Presence;
+import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.PingResponse;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.RepliesMessage;
@@ -66,7 +66,7 @@ final class ReplyBuffer {
         message().add(reply);
     }
 
-    void addPong(Presence presence) {
+    void addPong(PingResponse presence) {
         flush();
         toldHistory = false;
         var pong = Wire.Pong.newBuilder()

@@ -2,7 +2,7 @@ package io.kestrel.gateway.grpc;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import io.kestrel.node.Heap;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
 
@@ -68,7 +68,7 @@ final class RequestsReader {
     }
 
     ExchangeRequest request() {
-        if (!Heap.hasRoomFor(length))
+        if (!HeapLimits.hasRoomFor(length))
             throw WireSizeEstimator.verdict(Wire.Request.getDefaultInstance(), bytes, offset, length);
         return PlainRequest.tryRead(bytes, offset, length) instanceof ExchangeRequest plain
                 ? plain

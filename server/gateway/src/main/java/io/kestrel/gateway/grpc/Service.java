@@ -17,7 +17,7 @@ import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.Heap;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.direct.Encoded;
 import java.io.ByteArrayInputStream;
@@ -189,7 +189,8 @@ public final class Service {
         private void serve(byte[] bytes) {
             try {
                 call.requireHistory(GrpcServer.pinnedBy(headers));
-                if (!Heap.hasRoomFor(bytes.length)) throw WireSizeEstimator.verdict(prototype, bytes, 0, bytes.length);
+                if (!HeapLimits.hasRoomFor(bytes.length))
+                    throw WireSizeEstimator.verdict(prototype, bytes, 0, bytes.length);
                 Q request = RequestParser.parse(prototype, bytes, 0, bytes.length);
                 permit.audited(request::toString, () -> body.answer(request, call, this));
             } catch (RuntimeException e) {

@@ -12,7 +12,7 @@ import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.Snapshot;
+import io.kestrel.node.api.Snapshot;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;

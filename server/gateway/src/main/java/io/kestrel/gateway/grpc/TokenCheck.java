@@ -8,10 +8,10 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.StatusRuntimeException;
-import io.kestrel.gateway.access.Entrance;
+import io.kestrel.gateway.access.AccessControl;
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.gateway.access.Pass;
 import io.kestrel.gateway.access.Permit;
+import io.kestrel.gateway.access.TokenState;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.CallErrors;
@@ -45,10 +45,10 @@ final class TokenCheck implements ServerInterceptor {
 
     private static final Context.Key<Permit> PERMIT = Context.key("kestrel-permit");
 
-    private final Entrance entrance;
+    private final AccessControl accessControl;
 
-    TokenCheck(Entrance entrance) {
-        this.entrance = entrance;
+    TokenCheck(AccessControl accessControl) {
+        this.accessControl = accessControl;
     }
 
     /** Of the call that is being started. */
@@ -63,10 +63,10 @@ final class TokenCheck implements ServerInterceptor {
         SocketAddress from = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
         Permit permit;
         try {
-            Pass pass = identify(headers, method, from);
-            entrance.lobby().admit(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), from);
-            permit =
-                    new Permit(pass, NEEDS.getOrDefault(method, Grant.ADMIN), method, from, entrance.audit()).require();
+            TokenState pass = identify(headers, method, from);
+            accessControl.preAuthLimiter().admit(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), from);
+            permit = new Permit(pass, NEEDS.getOrDefault(method, Grant.ADMIN), method, from, accessControl.audit())
+                    .require();
         } catch (InvalidRequestException | UnavailableException denial) {
             deny(call, denial);
             return new ServerCall.Listener<>() {};
@@ -82,11 +82,11 @@ final class TokenCheck implements ServerInterceptor {
         }
     }
 
-    private Pass identify(Metadata headers, String method, @Nullable SocketAddress from) {
+    private TokenState identify(Metadata headers, String method, @Nullable SocketAddress from) {
         try {
-            return entrance.tokens().identify(headers.get(CallErrors.AUTHORIZATION));
+            return accessControl.tokens().identify(headers.get(CallErrors.AUTHORIZATION));
         } catch (InvalidRequestException denial) {
-            entrance.audit().denied(null, method, from, String.valueOf(denial.getMessage()));
+            accessControl.audit().denied(null, method, from, String.valueOf(denial.getMessage()));
             throw denial;
         }
     }

@@ -12,7 +12,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
-import io.kestrel.node.Snapshot;
+import io.kestrel.node.api.Snapshot;
 import java.util.List;
 
 /** The two routes that the DCB project's test suite calls. Its reads are fresh, and a conflict is a 200. */
@@ -41,7 +41,7 @@ final class DcbRoutes {
         AppendResult answer = call.settle(append);
         boolean failed = answer instanceof AppendResult.Conflict;
         if (!failed && !(answer instanceof AppendResult.Committed)) {
-            Answers.send(response, answer, append.key());
+            HttpAnswers.send(response, answer, append.key());
             return;
         }
         response.json(out -> out.object(() -> {

@@ -1,11 +1,11 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.access.Entrance;
+import io.kestrel.gateway.access.AccessControl;
 import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.access.Tokens;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Transport;
-import io.kestrel.node.Administration;
+import io.kestrel.node.api.Administration;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -36,7 +36,7 @@ public final class HttpServer implements AutoCloseable {
     public static HttpServer open(
             InetSocketAddress address,
             Transport transport,
-            Entrance entrance,
+            AccessControl accessControl,
             AdmissionControl admission,
             Administration admin) {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
@@ -47,17 +47,22 @@ public final class HttpServer implements AutoCloseable {
         routes.addAll(ProbeRoutes.all(admission.store()));
         routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);
-        var open = new Entrance(entrance.lobby(), null, Tokens.notAskedFor(), entrance.sites(), entrance.audit());
-        Rehearsal.run(transport, channel -> equip(channel, open, admission, router));
+        var open = new AccessControl(
+                accessControl.preAuthLimiter(),
+                null,
+                Tokens.notAskedFor(),
+                accessControl.sites(),
+                accessControl.audit());
+        HttpWarmUp.run(transport, channel -> equip(channel, open, admission, router));
         ServerBootstrap server = new ServerBootstrap()
                 .group(transport.acceptor(), transport.loops())
-                .channelFactory(transport.listeners(entrance.lobby()))
+                .channelFactory(transport.listeners(accessControl.preAuthLimiter()))
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        equip(channel, entrance, admission, router);
+                        equip(channel, accessControl, admission, router);
                     }
                 });
         return new HttpServer(Transport.bind("HTTP", address, () -> {
@@ -67,18 +72,18 @@ public final class HttpServer implements AutoCloseable {
         }));
     }
 
-    private static void equip(Channel channel, Entrance entrance, AdmissionControl admission, Router router) {
-        ServerTls tls = entrance.tls();
+    private static void equip(Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
+        ServerTls tls = accessControl.tls();
         if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
         var limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(LONGEST_URL_BYTES)
                 .setMaxHeaderSize(LONGEST_HEADERS_BYTES)
                 .setMaxChunkSize(64 << 10);
-        var connection = new Connection(channel, entrance, admission, router);
+        var connection = new HttpConnection(channel, accessControl, admission, router);
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        new Overflow(admission),
+                        new LoadShedder(admission),
                         connection.headMeter(),
                         new HttpServerCodec(limits),
                         connection);

@@ -3,7 +3,7 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.metrics.Metrics;
-import io.kestrel.node.Administration;
+import io.kestrel.node.api.Administration;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /metrics}, ready or not. */

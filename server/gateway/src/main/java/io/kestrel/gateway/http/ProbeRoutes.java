@@ -1,7 +1,7 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.node.EventStore;
+import io.kestrel.node.api.EventStore;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 

@@ -78,7 +78,7 @@ final class Router {
             call.requireHistory(FromWire.uuid(HISTORY, request.header(HISTORY)));
             permit.audited(request::startOfBody, () -> route.handler().handle(request, call, response));
         } catch (RuntimeException e) {
-            Answers.sendFailure(response, e);
+            HttpAnswers.sendFailure(response, e);
         }
     }
 
@@ -88,13 +88,13 @@ final class Router {
             String paths = routes.keySet().stream()
                     .filter(path -> !path.startsWith("/console/"))
                     .collect(Collectors.joining(", "));
-            Answers.sendError(
+            HttpAnswers.sendError(
                     response, HttpResponseStatus.NOT_FOUND, "not_found", "no such route; use one of " + paths);
             return;
         }
         String methods = others.keySet().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
         response.header("Allow", methods);
-        Answers.sendError(
+        HttpAnswers.sendError(
                 response,
                 HttpResponseStatus.METHOD_NOT_ALLOWED,
                 "method_not_allowed",

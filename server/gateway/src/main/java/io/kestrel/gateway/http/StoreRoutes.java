@@ -13,7 +13,7 @@ import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
-import io.kestrel.node.Snapshot;
+import io.kestrel.node.api.Snapshot;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +43,7 @@ final class StoreRoutes {
 
     private static void append(Request request, Call call, Response response) {
         Append append = request.json(in -> FromJson.keyedAppend(in, request.idempotencyKey()));
-        response.when(call.submit(append), answer -> Answers.send(response, answer, append.key()));
+        response.when(call.submit(append), answer -> HttpAnswers.send(response, answer, append.key()));
     }
 
     private static void group(Request request, Call call, Response response) {
@@ -52,7 +52,7 @@ final class StoreRoutes {
                     Request.IDEMPOTENCY_KEY, "cannot stand for a whole group; give each member its own key");
         }
         Group group = request.json(FromJson::group);
-        response.when(call.submit(group), answers -> Answers.send(response, group, answers));
+        response.when(call.submit(group), answers -> HttpAnswers.send(response, group, answers));
     }
 
     private static void read(FromJson.ReadRequest read, Call call, Response response) {

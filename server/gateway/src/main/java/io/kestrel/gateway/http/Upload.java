@@ -1,11 +1,11 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.access.Pass;
+import io.kestrel.gateway.access.TokenState;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Budget;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
-import io.kestrel.node.Heap;
+import io.kestrel.node.api.HeapLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
@@ -28,7 +28,7 @@ final class Upload {
     private long receivedBytes;
     private long heldBytes;
     private @Nullable RuntimeException rejection;
-    private @Nullable Pass pass;
+    private @Nullable TokenState pass;
     /** Set once the body is known to be more than this node can hold. */
     private @Nullable JsonSizeEstimator estimator;
 
@@ -37,19 +37,19 @@ final class Upload {
         this.share = share;
         long declaredBytes = HttpUtil.getContentLength(head, 0L);
         if (declaredBytes > LARGEST_BODY_BYTES) rejection = tooLarge();
-        else if (!Heap.hasRoomFor(declaredBytes)) estimator = new JsonSizeEstimator();
+        else if (!HeapLimits.hasRoomFor(declaredBytes)) estimator = new JsonSizeEstimator();
     }
 
     HttpRequest head() {
         return head;
     }
 
-    void identifiedAs(Pass holder) {
+    void identifiedAs(TokenState holder) {
         pass = holder;
     }
 
     /** Of a request that was not turned away. */
-    Pass pass() {
+    TokenState pass() {
         return Objects.requireNonNull(pass);
     }
 
@@ -68,7 +68,7 @@ final class Upload {
         release();
         if (receivedBytes > LARGEST_BODY_BYTES) {
             reject(tooLarge());
-        } else if (estimator != null || !Heap.hasRoomFor(receivedBytes)) {
+        } else if (estimator != null || !HeapLimits.hasRoomFor(receivedBytes)) {
             weigh(content);
         } else if (share.tryHold(receivedBytes)) {
             heldBytes = receivedBytes;

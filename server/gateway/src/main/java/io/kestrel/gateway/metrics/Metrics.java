@@ -4,7 +4,7 @@ import com.sun.management.ThreadMXBean;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.node.Administration;
+import io.kestrel.node.api.Administration;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;

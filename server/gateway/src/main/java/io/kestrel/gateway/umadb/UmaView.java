@@ -7,7 +7,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
-import io.kestrel.node.Snapshot;
+import io.kestrel.node.api.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

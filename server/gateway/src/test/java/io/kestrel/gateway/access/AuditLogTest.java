@@ -16,7 +16,7 @@ class AuditLogTest {
         for (int i = 0; i < AuditLog.DENIALS_PER_WINDOW + 1000; i++) audit.denied(null, "GET /v1/status", null, "no");
         assertThat(lines).hasSize(AuditLog.DENIALS_PER_WINDOW);
 
-        audit.denied(Pass.of(Token.of("reports", Grant.READ, "secret")), "POST /v1/append", null, "no");
+        audit.denied(TokenState.of(Token.of("reports", Grant.READ, "secret")), "POST /v1/append", null, "no");
         assertThat(lines.getLast()).contains("token 'reports'");
 
         nowNanos += AuditLog.WINDOW.toNanos();

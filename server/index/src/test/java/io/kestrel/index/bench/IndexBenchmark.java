@@ -1,9 +1,9 @@
 package io.kestrel.index.bench;
 
 import io.kestrel.index.EventIndex;
-import io.kestrel.index.IndexOptions;
-import io.kestrel.index.IndexView;
-import io.kestrel.log.Batch;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Query;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -1,6 +1,6 @@
 package io.kestrel.index.bench;
 
-import io.kestrel.log.EncodedAppend;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.kestrel.log.backup;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -10,8 +10,8 @@ public final class BackupReader {
     private BackupReader() {}
 
     /** The manifest of a backup whose last run finished. */
-    public static Manifest requireFinished(Path folder) {
-        Manifest manifest = Manifest.readFrom(folder)
+    public static BackupManifest requireFinished(Path folder) {
+        BackupManifest manifest = BackupManifest.readFrom(folder)
                 .orElseThrow(() -> new BackupException(folder + " is not a backup: it has no manifest."));
         if (!manifest.running()) return manifest;
         String earlier = manifest.finishedAt() < 0
@@ -24,7 +24,7 @@ public final class BackupReader {
     }
 
     /** Reads all that {@code manifest} promises. The last batch is vouched for only once this returns. */
-    public static void readAll(Path folder, Manifest manifest, Consumer<Batch> reader) {
+    public static void readAll(Path folder, BackupManifest manifest, Consumer<Batch> reader) {
         if (!walk(folder, manifest.saved().position(), reader).equals(manifest.saved())) {
             throw new BackupException("The files in %s are not the ones that its manifest describes. Use another copy."
                     .formatted(folder));

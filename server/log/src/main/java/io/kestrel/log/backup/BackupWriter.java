@@ -1,9 +1,9 @@
 package io.kestrel.log.backup;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.Disk;
 import io.kestrel.log.PrivateFolder;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.Disk;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -31,11 +31,11 @@ public final class BackupWriter implements AutoCloseable {
     private final Path folder;
     private final long fileBytes;
     private final FileChannel lock;
-    private Manifest manifest;
+    private BackupManifest manifest;
     private ChainHead head;
     private @Nullable Draft draft;
 
-    private BackupWriter(Path folder, long fileBytes, FileChannel lock, Manifest manifest) {
+    private BackupWriter(Path folder, long fileBytes, FileChannel lock, BackupManifest manifest) {
         this.folder = folder;
         this.fileBytes = fileBytes;
         this.lock = lock;
@@ -46,13 +46,13 @@ public final class BackupWriter implements AutoCloseable {
     /** @param fileBytes a file ends with the batch that takes it to this size */
     public static BackupWriter open(Path folder, UUID history, long fileBytes) throws IOException {
         PrivateFolder.prepare(folder.toAbsolutePath(), "lock");
-        if (Manifest.readFrom(folder).isEmpty()) requireEmpty(folder);
+        if (BackupManifest.readFrom(folder).isEmpty()) requireEmpty(folder);
         FileChannel lock =
                 FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock(lock))
                 throw new BackupException("Another backup is writing to " + folder + ". Wait for it to end.");
-            Manifest manifest = Manifest.readFrom(folder).orElseGet(() -> Manifest.begin(history));
+            BackupManifest manifest = BackupManifest.readFrom(folder).orElseGet(() -> BackupManifest.begin(history));
             if (!manifest.history().equals(history)) {
                 throw new BackupException(
                         "%s is a backup of history %s, but this cluster's is %s. Nothing was changed. Choose another folder."
@@ -66,7 +66,7 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     /** What has been saved so far. */
-    public Manifest manifest() {
+    public BackupManifest manifest() {
         return manifest;
     }
 
@@ -128,7 +128,7 @@ public final class BackupWriter implements AutoCloseable {
         save(manifest.runningAt(head));
     }
 
-    private void save(Manifest next) {
+    private void save(BackupManifest next) {
         next.writeTo(folder);
         manifest = next;
     }

@@ -1,8 +1,8 @@
 package io.kestrel.log.backup;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.MalformedBatchException;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.MalformedBatchException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -2,12 +2,12 @@ package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.log.ChainHead;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Group;
-import io.kestrel.node.Caller;
-import io.kestrel.node.PeerServices;
-import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
 import io.kestrel.node.work.Unavailable;
@@ -37,13 +37,13 @@ public final class Appends implements AutoCloseable {
             Consensus consensus,
             PeerNetwork network,
             LocalState state,
-            FreshHeads freshHeads,
+            ReadIndex readIndex,
             Workers workers) {
         this.readiness = state.readiness();
         this.diskHasRoom = state.log()::hasRoom;
         this.workers = workers;
         this.admission = new Admission(tuning.admissionBytes());
-        this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers, freshHeads::announceQueued);
+        this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers, readIndex::announceQueued);
 
         Answers answers =
                 new Answers(consensus, state.applied(), workers.reads(), workers.failures(), turns, workers.answers());
@@ -58,11 +58,11 @@ public final class Appends implements AutoCloseable {
                 workers.deadlines(),
                 workers.onFatal());
         this.resolver = new Resolver(
-                state.indexed(), state.applied(), freshHeads, workers.resolves(), workers.failures(), commitLoop);
+                state.indexed(), state.applied(), readIndex, workers.resolves(), workers.failures(), commitLoop);
 
         this.slowLane = new SlowLane(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines());
-        this.doorman = new Doorman(state.indexed(), freshHeads, answers, workers.failures(), forwarder::forward);
+        this.doorman = new Doorman(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
         forwarder.serve(PeerServices.RELAYED_APPEND, (group, caller) -> accept(group, caller, forwarder::forward));
         forwarder.serve(

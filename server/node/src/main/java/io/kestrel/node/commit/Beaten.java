@@ -1,8 +1,8 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.index.IndexView;
-import io.kestrel.index.OutOfTimeException;
-import io.kestrel.index.TimeLimit;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Conflict;

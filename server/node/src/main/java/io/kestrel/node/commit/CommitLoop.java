@@ -3,9 +3,9 @@ package io.kestrel.node.commit;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.EncodedAppend;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;

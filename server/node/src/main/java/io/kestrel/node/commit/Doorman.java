@@ -1,9 +1,9 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.index.IndexView;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.node.read.FreshHead;
-import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.sequencer.Findings;
@@ -22,7 +22,7 @@ final class Doorman {
     private static final int LOSERS_REMEMBERED = 1 << 14;
 
     private final IndexedLog indexed;
-    private final FreshHeads freshHeads;
+    private final ReadIndex readIndex;
     private final Answers answers;
     private final Failures failures;
     private final Consumer<PendingAppend> toLeader;
@@ -30,12 +30,12 @@ final class Doorman {
 
     Doorman(
             IndexedLog indexed,
-            FreshHeads freshHeads,
+            ReadIndex readIndex,
             Answers answers,
             Failures failures,
             Consumer<PendingAppend> toLeader) {
         this.indexed = indexed;
-        this.freshHeads = freshHeads;
+        this.readIndex = readIndex;
         this.answers = answers;
         this.failures = failures;
         this.toLeader = toLeader;
@@ -47,7 +47,7 @@ final class Doorman {
             return;
         }
         // The key comes before the condition, and it may have been acknowledged just beyond this node's head.
-        freshHeads
+        readIndex
                 .get(pending.caller)
                 .thenCompose(head ->
                         indexed.reach(head.position(), pending.giveUpNanos()).thenApply(_ -> turnAway(pending, head)))

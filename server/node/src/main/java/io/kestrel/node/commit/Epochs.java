@@ -1,7 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.log.ChainHead;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.sequencer.WindowSize;

@@ -8,9 +8,9 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.node.Caller;
-import io.kestrel.node.Heap;
-import io.kestrel.node.PeerServices;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.FromWire;
@@ -74,10 +74,10 @@ final class Forwarder {
             Caller caller = Caller.within(in.getLong(), Duration.ofNanos(in.getLong()));
             try {
                 Group group = FromWire.group(Wire.Group.parseFrom(in));
-                CompletableFuture<List<AppendResult>> answered = Heap.hasRoomFor(request.length - HEADER_BYTES)
+                CompletableFuture<List<AppendResult>> answered = HeapLimits.hasRoomFor(request.length - HEADER_BYTES)
                         ? appendHere.apply(group, caller)
                         : CompletableFuture.completedFuture(
-                                group.answerAll(Heap.tooSmall().asRefusal()));
+                                group.answerAll(HeapLimits.tooSmall().asRefusal()));
                 return answered.thenApply(answers -> ToWire.groupResult(answers).toByteArray());
             } catch (InvalidProtocolBufferException malformed) {
                 return CompletableFuture.failedFuture(malformed);

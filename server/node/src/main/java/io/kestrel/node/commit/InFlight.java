@@ -1,6 +1,6 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.log.ChainHead;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.work.Unavailable;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.log.EncodedAppend;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Unknown;
@@ -11,7 +11,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.Caller;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.Findings;

@@ -1,13 +1,13 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.index.IndexView;
-import io.kestrel.index.OutOfTimeException;
-import io.kestrel.index.TimeLimit;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
-import io.kestrel.node.read.FreshHeads;
+import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
@@ -29,7 +29,7 @@ final class Resolver {
 
     private final IndexedLog indexed;
     private final AppliedLog applied;
-    private final FreshHeads freshHeads;
+    private final ReadIndex readIndex;
     private final FairPool pool;
     private final Failures failures;
     private final CommitLoop commitLoop;
@@ -37,13 +37,13 @@ final class Resolver {
     Resolver(
             IndexedLog indexed,
             AppliedLog applied,
-            FreshHeads freshHeads,
+            ReadIndex readIndex,
             FairPool pool,
             Failures failures,
             CommitLoop commitLoop) {
         this.indexed = indexed;
         this.applied = applied;
-        this.freshHeads = freshHeads;
+        this.readIndex = readIndex;
         this.pool = pool;
         this.failures = failures;
         this.commitLoop = commitLoop;
@@ -96,7 +96,7 @@ final class Resolver {
         } else if (!headIsConfirmed) {
             // The position may be real and this leader deposed, so only a confirmed head may call it invalid.
             resolveAfter(
-                    freshHeads.get(pending.caller).thenCompose(head -> reach(head.position(), pending)), pending, true);
+                    readIndex.get(pending.caller).thenCompose(head -> reach(head.position(), pending)), pending, true);
         } else {
             pending.complete(pending.group.answerAll(beyondHead(pending.group, findings.asOf())));
         }

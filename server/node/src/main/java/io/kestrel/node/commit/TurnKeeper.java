@@ -1,6 +1,6 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.index.IndexView;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;

@@ -1,7 +1,7 @@
 package io.kestrel.node.heal;
 
-import io.kestrel.log.Fingerprint;
-import io.kestrel.log.LogEntry;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

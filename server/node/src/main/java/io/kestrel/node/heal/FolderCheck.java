@@ -1,10 +1,10 @@
 package io.kestrel.node.heal;
 
 import io.kestrel.index.EventIndex;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.CheckedFile;
-import io.kestrel.log.Fingerprint;
-import io.kestrel.log.LogCheck;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.repair.LogCheck;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -3,15 +3,15 @@ package io.kestrel.node.heal;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.DamagedLogException;
-import io.kestrel.log.DyingDiskException;
-import io.kestrel.log.Fingerprint;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Position;
 import io.kestrel.model.StartupException;
 import io.kestrel.model.Verification;
-import io.kestrel.node.NodeConfig;
+import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
@@ -31,40 +31,40 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a replica's {@link Witness}, {@link Mender}, {@link ChainWatch} and {@link Scrubber}. The first two need only
+ * Runs a replica's {@link RepairService}, {@link LogRepairer}, {@link ChainVerifier} and {@link Scrubber}. The first two need only
  * the log and the network, and begin at once, because consensus may need a repair before it can start.
  */
 public final class Healing implements AutoCloseable {
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long VERIFY_BYTES_PER_SECOND = 256 << 20;
 
-    private record Watchers(Consensus consensus, ChainWatch chain, Scrubber scrubber) {}
+    private record Watchers(Consensus consensus, ChainVerifier chain, Scrubber scrubber) {}
 
     private final NodeConfig config;
     private final SegmentLog log;
     private final Incidents incidents;
-    private final Remedy remedy;
-    private final Voters voters;
-    private final Witness witness;
-    private final Mender mender;
+    private final Resync resync;
+    private final RepairPeers voters;
+    private final RepairService repairService;
+    private final LogRepairer repairer;
     private final List<Loop> loops = new CopyOnWriteArrayList<>();
     private final Object verifying = new Object();
     private volatile @Nullable Watchers watchers;
     private volatile boolean stopping;
 
-    public Healing(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Remedy remedy) {
+    public Healing(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Resync resync) {
         this.config = config;
         this.log = log;
         this.incidents = incidents;
-        this.remedy = remedy;
+        this.resync = resync;
         // A restored log is no history's until init, so it may neither judge the log of a running cluster nor be judged
         // by it.
         BooleanSupplier apart = new RestoreMark(config.folder())::exists;
-        voters = new Voters(config.id(), network, config.consensus().voters(), apart);
-        mender = new Mender(log.repair(), voters, incidents, this::durableIndex, remedy);
-        witness = new Witness(log, this::isAgreed, apart);
-        witness.serveOn(network);
-        var mending = new Loop("mender", mender::turn, config.onFatal());
+        voters = new RepairPeers(config.id(), network, config.consensus().voters(), apart);
+        repairer = new LogRepairer(log.repair(), voters, incidents, this::durableIndex, resync);
+        repairService = new RepairService(log, this::isAgreed, apart);
+        repairService.serveOn(network);
+        var mending = new Loop("mender", repairer::turn, config.onFatal());
         log.repair().onDamage(mending::signal);
         start(mending);
         if (log.recovery().mayHaveLostAcknowledgedData()) {
@@ -95,9 +95,9 @@ public final class Healing implements AutoCloseable {
 
     public void watch(Consensus consensus, Indexer indexer) {
         voters.follow(consensus::members);
-        var chain = new ChainWatch(log, consensus, voters, incidents, remedy);
+        var chain = new ChainVerifier(log, consensus, voters, incidents, resync);
         var scrubber = new Scrubber(log, consensus, indexer, incidents);
-        var pace = new ScrubPace(
+        var pace = new ScrubRate(
                 config.size().log().scrubbing().bytesPerSecond(),
                 () -> log.head().position(),
                 System::nanoTime);
@@ -112,9 +112,9 @@ public final class Healing implements AutoCloseable {
     }
 
     public @Nullable String waitingFor() {
-        if (mender.firstUnreadableIndex() != 0) {
+        if (repairer.firstUnreadableIndex() != 0) {
             return "a voter with an intact copy of entry %d, which is damaged here; start the other voters, or restore a backup"
-                    .formatted(mender.firstUnreadableIndex());
+                    .formatted(repairer.firstUnreadableIndex());
         }
         return isAgreed() ? null : "a majority of the voters to confirm that its log is the same as theirs";
     }
@@ -147,7 +147,7 @@ public final class Healing implements AutoCloseable {
         loops.forEach(Loop::close);
         // A verification ends at its next read, and must not outlive the log.
         synchronized (verifying) {
-            witness.close();
+            repairService.close();
         }
     }
 
@@ -160,9 +160,9 @@ public final class Healing implements AutoCloseable {
     private Verification verifyNow() {
         try {
             if (stopping || !(watchers instanceof Watchers started)) throw Unavailable.notReady();
-            var throttle = new Throttle(() -> VERIFY_BYTES_PER_SECOND, () -> stopping);
+            var throttle = new ReadThrottle(() -> VERIFY_BYTES_PER_SECOND, () -> stopping);
             List<String> found = started.scrubber().pass(throttle);
-            boolean whole = mender.mendAll();
+            boolean whole = repairer.mendAll();
             started.chain().turn();
             Fingerprint agreed = started.chain().agreedAt();
             ChainHead head = agreed == null ? log.head() : agreed.chain();
@@ -185,9 +185,9 @@ public final class Healing implements AutoCloseable {
         }
     }
 
-    private long scrub(Scrubber scrubber, ScrubPace pace) {
+    private long scrub(Scrubber scrubber, ScrubRate pace) {
         try {
-            scrubber.pass(new Throttle(pace, () -> stopping));
+            scrubber.pass(new ReadThrottle(pace, () -> stopping));
             pace.onPassEnded();
         } catch (CancellationException stopped) {
             return Loop.UNTIL_SIGNALLED;

@@ -1,13 +1,13 @@
 package io.kestrel.node.heal;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.index.DamagedIndexException;
 import io.kestrel.index.EventIndex;
-import io.kestrel.index.IndexClosedException;
-import io.kestrel.log.DamagedLogException;
-import io.kestrel.log.Fingerprint;
-import io.kestrel.log.LogRepair;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.repair.LogRepair;
 import io.kestrel.node.state.Indexer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,9 +34,9 @@ final class Scrubber {
     }
 
     /** One pass over everything. Returns what it found wrong. */
-    List<String> pass(Throttle throttle) {
+    List<String> pass(ReadThrottle throttle) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
-        log.repair().mendSeals().ifPresent(found::add);
+        log.repair().mendSegmentDigests().ifPresent(found::add);
         found.forEach(incidents::report);
         long lastIndex = log.lastIndex();
         // A pass over terabytes takes days. Starting anywhere, a node that restarts more often still covers it all.
@@ -50,13 +50,13 @@ final class Scrubber {
         return found;
     }
 
-    private void scrubSegments(long from, long through, Throttle throttle, List<String> found) {
+    private void scrubSegments(long from, long through, ReadThrottle throttle, List<String> found) {
         for (long index = from; index <= Math.min(through, log.lastIndex()); ) {
             index = scrubSegment(index, throttle, found).lastIndex() + 1;
         }
     }
 
-    private LogRepair.Scrubbed scrubSegment(long index, Throttle throttle, List<String> found) {
+    private LogRepair.Scrubbed scrubSegment(long index, ReadThrottle throttle, List<String> found) {
         LogRepair.Scrubbed segment = log.repair().scrub(index, throttle);
         if (segment.damagedEntries() > 0) {
             found.add("%d entries between %d and %d were damaged or missing"

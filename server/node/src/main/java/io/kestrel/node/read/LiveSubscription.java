@@ -1,12 +1,12 @@
 package io.kestrel.node.read;
 
-import io.kestrel.index.IndexView;
-import io.kestrel.index.TimeLimit;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.node.Subscription;
+import io.kestrel.node.api.Subscription;
 import io.kestrel.node.work.Unavailable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,16 +1,16 @@
 package io.kestrel.node.read;
 
-import io.kestrel.index.IndexView;
-import io.kestrel.index.OutOfTimeException;
-import io.kestrel.index.TimeLimit;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
-import io.kestrel.node.Heap;
-import io.kestrel.node.Snapshot;
-import io.kestrel.node.Subscription;
+import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.api.Snapshot;
+import io.kestrel.node.api.Subscription;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
@@ -46,7 +46,7 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
             try {
                 return delivery(quickly(rest, gate), view.head());
             } catch (OutOfTimeException _) {
-                LongWalk walk = new LongWalk(view, rest, pool, gate::requireOpen);
+                BackgroundScan walk = new BackgroundScan(view, rest, pool, gate::requireOpen);
                 long[] positions = walk.positionsUntil(dueNanos);
                 return delivery(gate.read(() -> reader().page(positions, false)), walk.searchedThrough());
             }
@@ -68,7 +68,7 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
         try {
             return quickly(selection, gate);
         } catch (OutOfTimeException _) {
-            LongWalk walk = new LongWalk(view, selection, pool, gate::requireOpen);
+            BackgroundScan walk = new BackgroundScan(view, selection, pool, gate::requireOpen);
             if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(walk.count());
             long[] positions = walk.positions();
             return gate.read(() -> reader().page(positions, walk.hasMore()));
@@ -76,6 +76,6 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
     }
 
     private PageReader reader() {
-        return new PageReader(view, applied, Heap.PAGE_BYTES);
+        return new PageReader(view, applied, HeapLimits.PAGE_BYTES);
     }
 }

@@ -1,8 +1,8 @@
 package io.kestrel.node.read;
 
-import io.kestrel.index.IndexView;
-import io.kestrel.log.Batch;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.log.EventPack;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Selection;
 import io.kestrel.node.state.AppliedLog;

@@ -1,6 +1,6 @@
 package io.kestrel.node.read;
 
-import io.kestrel.index.IndexView;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Matches;
@@ -8,8 +8,8 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
-import io.kestrel.node.Caller;
-import io.kestrel.node.Snapshot;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
@@ -29,7 +29,7 @@ public final class Reads {
     private final Readiness readiness;
     private final AppliedLog applied;
     private final IndexedLog indexed;
-    private final FreshHeads freshHeads;
+    private final ReadIndex readIndex;
     private final FairPool pool;
     private final Failures failures;
 
@@ -37,13 +37,13 @@ public final class Reads {
             Readiness readiness,
             AppliedLog applied,
             IndexedLog indexed,
-            FreshHeads freshHeads,
+            ReadIndex readIndex,
             FairPool pool,
             Failures failures) {
         this.readiness = readiness;
         this.applied = applied;
         this.indexed = indexed;
-        this.freshHeads = freshHeads;
+        this.readIndex = readIndex;
         this.pool = pool;
         this.failures = failures;
     }
@@ -73,7 +73,7 @@ public final class Reads {
         return switch (consistency) {
             case Consistency.AtLeast(Position position) -> indexed.reach(position.value(), caller.deadlineNanos());
             case Consistency.Fresh() ->
-                freshHeads.get(caller).thenCompose(head -> indexed.reach(head.position(), caller.deadlineNanos()));
+                readIndex.get(caller).thenCompose(head -> indexed.reach(head.position(), caller.deadlineNanos()));
         };
     }
 

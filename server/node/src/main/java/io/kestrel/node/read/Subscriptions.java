@@ -1,11 +1,11 @@
 package io.kestrel.node.read;
 
-import io.kestrel.index.IndexView;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Matches;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.node.Subscription;
+import io.kestrel.node.api.Subscription;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Readiness;

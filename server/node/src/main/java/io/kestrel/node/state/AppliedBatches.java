@@ -2,8 +2,8 @@ package io.kestrel.node.state;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.BatchCursor;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.read.BatchCursor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -2,11 +2,11 @@ package io.kestrel.node.state;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.log.Batch;
-import io.kestrel.log.BatchCursor;
-import io.kestrel.log.ChainHead;
 import io.kestrel.log.EventPack;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.read.BatchCursor;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayDeque;
 import java.util.Map;

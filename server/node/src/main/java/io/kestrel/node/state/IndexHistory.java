@@ -1,7 +1,7 @@
 package io.kestrel.node.state;
 
-import io.kestrel.index.IndexView;
-import io.kestrel.index.KeyRange;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.KeyRange;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;

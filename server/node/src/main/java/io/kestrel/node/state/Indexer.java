@@ -1,12 +1,12 @@
 package io.kestrel.node.state;
 
-import io.kestrel.index.DamagedIndexException;
 import io.kestrel.index.EventIndex;
-import io.kestrel.index.IndexOptions;
-import io.kestrel.index.PreparedBatch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.DamagedLogException;
-import io.kestrel.log.Disk;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
@@ -53,7 +53,7 @@ public final class Indexer implements AutoCloseable {
     private boolean awaitsRoom;
 
     /** Null until the index has been found to end on a batch of this log. */
-    private @Nullable BatchesAhead feed;
+    private @Nullable BatchPrefetcher feed;
 
     public Indexer(
             Path folder,
@@ -151,7 +151,7 @@ public final class Indexer implements AutoCloseable {
                 return Loop.AGAIN;
             }
             var batches = new AppliedBatches(applied, end.position());
-            feed = new BatchesAhead(batches::next, batches::isFarBehind, reader);
+            feed = new BatchPrefetcher(batches::next, batches::isFarBehind, reader);
             indexed.publish(open.view());
         }
         if (open.damage() instanceof DamagedIndexException damage) throw damage;

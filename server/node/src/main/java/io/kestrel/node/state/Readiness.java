@@ -1,6 +1,6 @@
 package io.kestrel.node.state;
 
-import io.kestrel.index.IndexView;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.work.Unavailable;
 import java.util.function.BooleanSupplier;

@@ -19,7 +19,7 @@ final class Children {
     /** All but the branch belongs to the feeder's thread. */
     static final class Child {
         final Member member;
-        volatile Branch branch = new Branch(1, List.of(), null);
+        volatile SubtreeSummary branch = new SubtreeSummary(1, List.of(), null);
         long heardNanos;
         /** The size of its last answer, which may be on this node's heap until it asks again. */
         int underWayBytes;
@@ -29,7 +29,7 @@ final class Children {
         Feeder.@Nullable Call held;
 
         @Nullable
-        Outlook told;
+        ClusterView told;
 
         private Child(Member member) {
             this.member = member;
@@ -79,7 +79,7 @@ final class Children {
         return children;
     }
 
-    List<Branch> branches() {
+    List<SubtreeSummary> branches() {
         return children.stream().map(child -> child.branch).toList();
     }
 

@@ -3,9 +3,9 @@ package io.kestrel.node.tree;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.log.Fingerprint;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
-import io.kestrel.node.PeerServices;
+import io.kestrel.node.api.PeerServices;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param branch the asker and all below it; sent now and then
  */
 record FeedRequest(
-        Wish wish, Member asker, Fingerprint last, @Nullable Branch branch) {
+        Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary branch) {
     enum Wish {
         /** A place among the children, and nothing more yet. */
         PLACE,
@@ -27,13 +27,13 @@ record FeedRequest(
         COMPARISON
     }
 
-    CompletableFuture<FeedAnswer> send(PeerNetwork network, String address, Duration timeout) {
+    CompletableFuture<FeedResponse> send(PeerNetwork network, String address, Duration timeout) {
         Encoder out = new Encoder().choice(wish);
         out.member(asker);
-        Fields.fingerprint(last, out);
-        Fields.optional(out, branch, Branch::writeTo);
+        TreeCodec.fingerprint(last, out);
+        TreeCodec.optional(out, branch, SubtreeSummary::writeTo);
         return network.call(address, PeerNetwork.Lane.BULK, PeerServices.FEED, out.toBytes(), timeout)
-                .thenApply(FeedAnswer::decode);
+                .thenApply(FeedResponse::decode);
     }
 
     static FeedRequest decode(byte[] bytes) {
@@ -41,7 +41,7 @@ record FeedRequest(
         return new FeedRequest(
                 in.choice(Wish.values()),
                 in.member(),
-                Fields.readFingerprint(in),
-                in.flag() ? Branch.readFrom(in) : null);
+                TreeCodec.readFingerprint(in),
+                in.flag() ? SubtreeSummary.readFrom(in) : null);
     }
 }

@@ -1,13 +1,14 @@
 package io.kestrel.node.tree;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.log.DamagedLogException;
-import io.kestrel.log.Fingerprint;
-import io.kestrel.log.LogEntry;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.node.config.TreeOptions;
 import io.kestrel.node.tree.Children.Child;
-import io.kestrel.node.tree.FeedAnswer.Verdict;
+import io.kestrel.node.tree.FeedResponse.Verdict;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
 import java.io.UncheckedIOException;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers read replicas: gives them places, and the committed entries that follow their own. */
 final class Feeder implements AutoCloseable {
     private static final int MOST_QUEUED = 1024;
-    private static final long OUTLOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long CLUSTER_VIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long AWAIT_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -34,7 +35,7 @@ final class Feeder implements AutoCloseable {
 
     private final Member self;
     private final TreeOptions options;
-    private final Supply supply;
+    private final FeedSource source;
     private final Consensus consensus;
     private final BooleanSupplier sound;
     private final BooleanSupplier ready;
@@ -44,8 +45,8 @@ final class Feeder implements AutoCloseable {
     private final Loop loop;
     private volatile boolean someoneWaits;
     private volatile long appliedIndex;
-    private @Nullable Outlook outlook;
-    private long outlookNanos;
+    private @Nullable ClusterView clusterView;
+    private long clusterViewNanos;
     private long newsCount;
 
     /**
@@ -56,7 +57,7 @@ final class Feeder implements AutoCloseable {
     Feeder(
             Member self,
             TreeOptions options,
-            Supply supply,
+            FeedSource source,
             Consensus consensus,
             BooleanSupplier sound,
             BooleanSupplier ready,
@@ -64,7 +65,7 @@ final class Feeder implements AutoCloseable {
             Consumer<Throwable> onFatal) {
         this.self = self;
         this.options = options;
-        this.supply = supply;
+        this.source = source;
         this.consensus = consensus;
         this.sound = sound;
         this.ready = ready;
@@ -94,18 +95,18 @@ final class Feeder implements AutoCloseable {
     }
 
     /** This node and all below it. */
-    Branch branch() {
+    SubtreeSummary branch() {
         NodeStatus.Role role = consensus.role();
-        boolean fit = sound.getAsBoolean() && supply.stalenessMillis() < Supply.STALE_MILLIS;
+        boolean fit = sound.getAsBoolean() && source.stalenessMillis() < FeedSource.STALE_MILLIS;
         boolean leads = role == NodeStatus.Role.LEADER;
         boolean hasRoom = fit && !leads && children.all().size() < options.mostChildren(role);
-        Branch alone = new Branch(
+        SubtreeSummary alone = new SubtreeSummary(
                 self.voter() ? 0 : 1,
                 !self.voter() && fit && ready.getAsBoolean() ? List.of(self) : List.of(),
-                hasRoom ? new Vacancy(self.peerAddress(), supply.depth()) : null);
-        List<Branch> parts = new ArrayList<>(children.branches());
+                hasRoom ? new Vacancy(self.peerAddress(), source.depth()) : null);
+        List<SubtreeSummary> parts = new ArrayList<>(children.branches());
         parts.add(alone);
-        Branch whole = Branch.merge(parts, ThreadLocalRandom.current());
+        SubtreeSummary whole = SubtreeSummary.merge(parts, ThreadLocalRandom.current());
         // The leader's children are about to move, so nobody is sent to join them.
         return leads && consensus.members().size() > 1 ? whole.withVacancy(null) : whole;
     }
@@ -115,7 +116,7 @@ final class Feeder implements AutoCloseable {
         long nowNanos = System.nanoTime();
         // Set before the tip is looked at, so that no entry can slip in unnoticed.
         someoneWaits = true;
-        refreshOutlook(nowNanos);
+        refreshClusterView(nowNanos);
         for (int left = arrivals.size(); left > 0; left--) {
             Call call = arrivals.remove();
             attempt(call, () -> receive(call, nowNanos));
@@ -139,20 +140,20 @@ final class Feeder implements AutoCloseable {
     }
 
     /** A read replica's news comes twice a second with its parent's, so its own timer is only for when that fails. */
-    private void refreshOutlook(long nowNanos) {
-        long news = supply.newsCount();
-        long intervalNanos = self.voter() ? OUTLOOK_NANOS : 2 * OUTLOOK_NANOS;
-        if (outlook != null && news == newsCount && nowNanos - outlookNanos < intervalNanos) return;
+    private void refreshClusterView(long nowNanos) {
+        long news = source.newsCount();
+        long intervalNanos = self.voter() ? CLUSTER_VIEW_NANOS : 2 * CLUSTER_VIEW_NANOS;
+        if (clusterView != null && news == newsCount && nowNanos - clusterViewNanos < intervalNanos) return;
         children.dropSilent(nowNanos);
-        supply.tend(branch(), !children.all().isEmpty());
-        outlook = supply.outlook(branch());
-        outlookNanos = nowNanos;
+        source.tend(branch(), !children.all().isEmpty());
+        clusterView = source.clusterView(branch());
+        clusterViewNanos = nowNanos;
         newsCount = news;
     }
 
     private void receive(Call call, long nowNanos) {
         FeedRequest request = call.request;
-        if (!(outlook instanceof Outlook known)
+        if (!(clusterView instanceof ClusterView known)
                 || !sound.getAsBoolean()
                 || known.path().contains(request.asker().id())) {
             reply(call, Verdict.UNFIT);
@@ -161,7 +162,7 @@ final class Feeder implements AutoCloseable {
         Verdict verdict = request.wish() == FeedRequest.Wish.ENTRIES ? Verdict.SAME : compare(request.last());
         if (request.wish() == FeedRequest.Wish.COMPARISON || verdict == Verdict.DIFFERENT) {
             reply(call, verdict);
-        } else if (request.wish() == FeedRequest.Wish.PLACE && supply.stalenessMillis() >= Supply.STALE_MILLIS) {
+        } else if (request.wish() == FeedRequest.Wish.PLACE && source.stalenessMillis() >= FeedSource.STALE_MILLIS) {
             reply(call, Verdict.UNFIT);
         } else if (children.admit(request.asker(), options.mostChildren(consensus.role()), nowNanos)
                 instanceof Child child) {
@@ -177,38 +178,39 @@ final class Feeder implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality")
     private void feed(Child child, Call call) {
         // In this order, so that the staleness is true of a tip no newer than the one that is sent.
-        long stalenessMillis = supply.stalenessMillis();
-        Fingerprint tip = supply.tip();
+        long stalenessMillis = source.stalenessMillis();
+        Fingerprint tip = source.tip();
         Fingerprint last = call.request.last();
         boolean entriesAreDue = tip.index() > last.index() && children.underWayBytes() < mostBytesUnderWay;
-        if (!entriesAreDue && child.told == outlook) return;
+        if (!entriesAreDue && child.told == clusterView) return;
         Verdict verdict = sound.getAsBoolean() ? compare(last) : Verdict.UNFIT;
         List<LogEntry> entries = new ArrayList<>();
         if (verdict == Verdict.SAME && entriesAreDue) {
             for (long index = last.index() + 1, bytes = 0; index <= tip.index() && bytes < child.answerBytes; index++) {
-                entries.add(supply.entry(index));
+                entries.add(source.entry(index));
                 bytes += Fingerprint.BYTES + entries.getLast().payload().length;
             }
         }
         Fingerprint through = entries.isEmpty()
                 ? last
-                : supply.fingerprintAt(entries.getLast().index());
-        Outlook news = child.told == outlook ? null : outlook;
-        child.told = outlook;
-        byte[] answer = new FeedAnswer(verdict, self, tip, stalenessMillis, news, List.of(), entries, through).encode();
+                : source.fingerprintAt(entries.getLast().index());
+        ClusterView news = child.told == clusterView ? null : clusterView;
+        child.told = clusterView;
+        byte[] answer =
+                new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, through).encode();
         child.underWayBytes = answer.length;
         call.answer.complete(answer);
     }
 
     private Verdict compare(Fingerprint theirs) {
-        if (theirs.index() > supply.tip().index()) return Verdict.BEHIND;
-        return supply.fingerprintAt(theirs.index()).equals(theirs) ? Verdict.SAME : Verdict.DIFFERENT;
+        if (theirs.index() > source.tip().index()) return Verdict.BEHIND;
+        return source.fingerprintAt(theirs.index()).equals(theirs) ? Verdict.SAME : Verdict.DIFFERENT;
     }
 
     private void reply(Call call, Verdict verdict) {
-        Fingerprint tip = supply.tip();
-        call.answer.complete(new FeedAnswer(
-                        verdict, self, tip, supply.stalenessMillis(), outlook, children.vacancies(), List.of(), tip)
+        Fingerprint tip = source.tip();
+        call.answer.complete(new FeedResponse(
+                        verdict, self, tip, source.stalenessMillis(), clusterView, children.vacancies(), List.of(), tip)
                 .encode());
     }
 

@@ -1,10 +1,10 @@
 package io.kestrel.node.tree;
 
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.log.Disk;
-import io.kestrel.log.Fingerprint;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.Disk;
 import io.kestrel.model.Member;
-import io.kestrel.node.tree.FeedAnswer.Verdict;
+import io.kestrel.node.tree.FeedResponse.Verdict;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -43,14 +43,14 @@ final class ParentSearch implements AutoCloseable {
 
     private final PeerNetwork network;
     private final ReplicaFile file;
-    private final Place place;
+    private final TreePosition place;
     private final Feeder feeder;
-    private final Dispute dispute;
-    private final Headway headway = new Headway();
+    private final DivergenceResolver dispute;
+    private final SlowParentDetector slowParentDetector = new SlowParentDetector();
     private final Loop loop;
     private volatile String lastSetback = "none has been asked yet";
     private volatile boolean closed;
-    private @Nullable Outlook hearsay;
+    private @Nullable ClusterView hearsay;
     /** They leave when this node is cut off from above, and may then be the only ones it can reach. */
     private List<Member> recentChildren = List.of();
 
@@ -61,9 +61,9 @@ final class ParentSearch implements AutoCloseable {
     ParentSearch(
             PeerNetwork network,
             ReplicaFile file,
-            Place place,
+            TreePosition place,
             Feeder feeder,
-            Dispute dispute,
+            DivergenceResolver dispute,
             Consumer<Throwable> onFatal) {
         this.network = network;
         this.file = file;
@@ -95,16 +95,16 @@ final class ParentSearch implements AutoCloseable {
                 .toList();
         Member parent = place.parent();
         if (parent != null) hearsay = place.above();
-        if (place.disputedIndex() != Place.UNDISPUTED) {
+        if (place.disputedIndex() != TreePosition.UNDISPUTED) {
             List<Member> voters = hearsay == null ? List.of() : hearsay.voters();
             dispute.settle(voters);
             return retryLater();
         }
-        if (parent != null && hearsay instanceof Outlook outlook && !isStale()) {
+        if (parent != null && hearsay instanceof ClusterView clusterView && !isStale()) {
             retryMillis = FIRST_RETRY_MILLIS;
-            remember(outlook);
+            remember(clusterView);
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
-            else improve(parent, outlook);
+            else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);
         }
         searchAtNanos = System.nanoTime() + jittered(FIRST_RETRY_MILLIS);
@@ -113,20 +113,20 @@ final class ParentSearch implements AutoCloseable {
 
     /** Deeper nodes are more patient. When a branch is cut off its top moves first, and the rest need not. */
     private boolean isStale() {
-        return place.parentStalenessMillis() >= Supply.STALE_MILLIS * place.depth();
+        return place.parentStalenessMillis() >= FeedSource.STALE_MILLIS * place.depth();
     }
 
     private boolean isFedTooSlowly(Member parent) {
-        boolean stale = place.stalenessMillis() - place.parentStalenessMillis() >= Supply.STALE_MILLIS;
-        return headway.isLosingGround(parent.peerAddress(), stale, place.lagEvents(), System.nanoTime());
+        boolean stale = place.stalenessMillis() - place.parentStalenessMillis() >= FeedSource.STALE_MILLIS;
+        return slowParentDetector.isLosingGround(parent.peerAddress(), stale, place.lagEvents(), System.nanoTime());
     }
 
-    private void improve(Member parent, Outlook outlook) {
+    private void improve(Member parent, ClusterView clusterView) {
         if (System.nanoTime() - improveAtNanos < 0) return;
         improveAtNanos = System.nanoTime() + jittered(IMPROVE_MILLIS);
-        if (outlook.isLeader(parent.peerAddress()) && outlook.voters().size() > 1) {
+        if (clusterView.isLeader(parent.peerAddress()) && clusterView.voters().size() > 1) {
             search(everyLead(), JUST_LEFT);
-        } else if (outlook.fleet().vacancy() instanceof Vacancy vacancy) {
+        } else if (clusterView.fleet().vacancy() instanceof Vacancy vacancy) {
             search(List.of(vacancy), place.depth() - 1);
         }
     }
@@ -139,10 +139,10 @@ final class ParentSearch implements AutoCloseable {
         return leads;
     }
 
-    private static void addLeads(Outlook outlook, Collection<Vacancy> leads) {
-        if (outlook.fleet().vacancy() != null) leads.add(outlook.fleet().vacancy());
-        outlook.voters().forEach(voter -> leads.add(new Vacancy(voter.peerAddress(), 0)));
-        outlook.fleet().sample().forEach(replica -> leads.add(new Vacancy(replica.peerAddress(), HEARSAY)));
+    private static void addLeads(ClusterView clusterView, Collection<Vacancy> leads) {
+        if (clusterView.fleet().vacancy() != null) leads.add(clusterView.fleet().vacancy());
+        clusterView.voters().forEach(voter -> leads.add(new Vacancy(voter.peerAddress(), 0)));
+        clusterView.fleet().sample().forEach(replica -> leads.add(new Vacancy(replica.peerAddress(), HEARSAY)));
     }
 
     /** Tries only leads that rank before {@code rankLimit}. Returns whether this node has moved. */
@@ -150,7 +150,7 @@ final class ParentSearch implements AutoCloseable {
         List<Vacancy> leads = new ArrayList<>(first);
         Set<String> asked = new HashSet<>(Set.of(network.self().peerAddress()));
         if (place.parent() instanceof Member parent) asked.add(parent.peerAddress());
-        while (asked.size() < MOST_ASKED && !closed && place.disputedIndex() == Place.UNDISPUTED) {
+        while (asked.size() < MOST_ASKED && !closed && place.disputedIndex() == TreePosition.UNDISPUTED) {
             leads.removeIf(lead -> asked.contains(lead.address()) || rank(lead) >= rankLimit);
             if (leads.isEmpty()) break;
             Collections.shuffle(leads);
@@ -165,7 +165,7 @@ final class ParentSearch implements AutoCloseable {
 
     private int rank(Vacancy lead) {
         if (hearsay != null && hearsay.isLeader(lead.address())) return LEADER;
-        if (headway.wasTooSlow(lead.address(), System.nanoTime())) return JUST_LEFT;
+        if (slowParentDetector.wasTooSlow(lead.address(), System.nanoTime())) return JUST_LEFT;
         boolean justLeft = place.formerParent() instanceof Member former
                 && former.peerAddress().equals(lead.address());
         return justLeft && place.parent() == null ? JUST_LEFT : lead.depth();
@@ -176,7 +176,7 @@ final class ParentSearch implements AutoCloseable {
         boolean looking = hearsay == null;
         FeedRequest.Wish wish = looking ? FeedRequest.Wish.COMPARISON : FeedRequest.Wish.PLACE;
         Fingerprint last = place.tip();
-        FeedAnswer answer;
+        FeedResponse answer;
         try {
             answer = new FeedRequest(wish, network.self(), last, feeder.branch())
                     .send(network, address, ASK_LIMIT)
@@ -189,30 +189,30 @@ final class ParentSearch implements AutoCloseable {
         lastSetback = "%s is %s"
                 .formatted(
                         answer.sender().id(), answer.verdict() == Verdict.FULL ? "full" : "not ready, or out of date");
-        if (!(answer.outlook() instanceof Outlook outlook)) return false;
-        if (hearsay == null || outlook.term() >= hearsay.term()) hearsay = outlook;
+        if (!(answer.clusterView() instanceof ClusterView clusterView)) return false;
+        if (hearsay == null || clusterView.term() >= hearsay.term()) hearsay = clusterView;
         if (followLeads) {
             leads.addAll(answer.referrals());
-            addLeads(outlook, leads);
+            addLeads(clusterView, leads);
         }
         if (answer.verdict() == Verdict.DIFFERENT) place.dispute(last.index());
         if (looking || (answer.verdict() != Verdict.SAME && answer.verdict() != Verdict.BEHIND)) return false;
-        if (!remember(outlook)) return false;
+        if (!remember(clusterView)) return false;
         place.moveUnder(answer);
         return true;
     }
 
     /** The history is on disk before any of its entries, and from then on no node of another history is talked to. */
-    private boolean remember(Outlook outlook) {
+    private boolean remember(ClusterView clusterView) {
         boolean first = file.history() == null;
         try {
-            file.remember(outlook.history(), outlook.voters());
+            file.remember(clusterView.history(), clusterView.voters());
         } catch (UncheckedIOException failure) {
             if (!Disk.isFull(Objects.requireNonNull(failure.getCause()))) throw failure;
             lastSetback = "this node's disk is full";
             return !first;
         }
-        if (first) network.setHistory(outlook.history());
+        if (first) network.setHistory(clusterView.history());
         return true;
     }
 

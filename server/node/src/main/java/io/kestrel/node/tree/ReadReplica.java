@@ -1,16 +1,16 @@
 package io.kestrel.node.tree;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.Listener;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.node.NodeConfig;
+import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
-import io.kestrel.node.heal.Remedy;
+import io.kestrel.node.heal.Resync;
 import io.kestrel.node.work.Unavailable;
 import java.util.List;
 import java.util.Map;
@@ -25,37 +25,38 @@ public final class ReadReplica implements Consensus {
     /** Room for a few answers, so that writing one overlaps with fetching the next. */
     private static final long LEAST_TAIL_BYTES = 4 << 20;
 
-    private record Running(Follower follower, ParentSearch search) {}
+    private record Running(ReplicaFetcher follower, ParentSearch search) {}
 
     private final NodeConfig config;
     private final SegmentLog log;
     private final PeerNetwork network;
     private final ReplicaFile file;
     private final AgreedFormat format;
-    private final Tail tail;
-    private final Place place;
-    private final Dispute dispute;
+    private final ReplicaLog tail;
+    private final TreePosition place;
+    private final DivergenceResolver dispute;
     private final long bootIndex;
     private @Nullable Feeder feeder;
     private volatile @Nullable Running running;
     private volatile boolean closed;
 
-    public ReadReplica(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Remedy remedy) {
+    public ReadReplica(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Resync resync) {
         this.config = config;
         this.log = log;
         this.network = network;
         file = ReplicaFile.inspect(config);
         if (file.history() instanceof UUID history) network.setHistory(history);
         format = new AgreedFormat(config.folder(), network);
-        tail = new Tail(log, format, Math.max(LEAST_TAIL_BYTES, config.size().recentBytes()), config.onFatal());
-        place = new Place(config.id(), tail);
-        dispute = new Dispute(network, place, incidents, remedy);
+        tail = new ReplicaLog(
+                log, format, Math.max(LEAST_TAIL_BYTES, config.size().recentBytes()), config.onFatal());
+        place = new TreePosition(config.id(), tail);
+        dispute = new DivergenceResolver(network, place, incidents, resync);
         bootIndex = log.lastIndex();
         // Nobody was promised that this disk holds anything, so a loss needs no more than fetching it again.
         if (log.recovery().mayHaveLostAcknowledgedData()) log.forgetLoss();
     }
 
-    Place place() {
+    TreePosition place() {
         return place;
     }
 
@@ -69,9 +70,9 @@ public final class ReadReplica implements Consensus {
     }
 
     @Override
-    public void start(Listener listener) {
+    public void start(CommitListener listener) {
         Feeder below = Objects.requireNonNull(feeder, "a read replica starts after its tree");
-        var follower = new Follower(
+        var follower = new ReplicaFetcher(
                 network, tail, place, below, listener, config.tree().pace(), config.onFatal());
         var search = new ParentSearch(network, file, place, below, dispute, config.onFatal());
         place.onChange(() -> {
@@ -89,7 +90,7 @@ public final class ReadReplica implements Consensus {
         return !closed
                 && running instanceof Running parts
                 && parts.follower.hasCaughtUp()
-                && place.disputedIndex() == Place.UNDISPUTED;
+                && place.disputedIndex() == TreePosition.UNDISPUTED;
     }
 
     @Override
@@ -104,13 +105,13 @@ public final class ReadReplica implements Consensus {
 
     @Override
     public long term() {
-        return place.above() instanceof Outlook outlook ? outlook.term() : 0;
+        return place.above() instanceof ClusterView clusterView ? clusterView.term() : 0;
     }
 
     /** Null while this node is out of date, which sends clients elsewhere. */
     @Override
     public @Nullable Member leader() {
-        return place.above() instanceof Outlook outlook && !isStale() ? outlook.leader() : null;
+        return place.above() instanceof ClusterView clusterView && !isStale() ? clusterView.leader() : null;
     }
 
     @Override
@@ -120,7 +121,7 @@ public final class ReadReplica implements Consensus {
 
     @Override
     public List<Member> members() {
-        return place.above() instanceof Outlook outlook ? outlook.voters() : List.of();
+        return place.above() instanceof ClusterView clusterView ? clusterView.voters() : List.of();
     }
 
     @Override
@@ -131,7 +132,7 @@ public final class ReadReplica implements Consensus {
     @Override
     public @Nullable String waitingFor() {
         if (!(running instanceof Running parts)) return "its log to be read.";
-        if (place.disputedIndex() != Place.UNDISPUTED)
+        if (place.disputedIndex() != TreePosition.UNDISPUTED)
             return "a voter to say whether this node's log is the cluster's, since another node's differs.";
         if (!(place.parent() instanceof Member parent)) {
             if (network.whyTooOld() instanceof String tooOld) return "a newer release. " + tooOld;
@@ -209,7 +210,7 @@ public final class ReadReplica implements Consensus {
     }
 
     private boolean isStale() {
-        return place.stalenessMillis() >= Supply.STALE_MILLIS;
+        return place.stalenessMillis() >= FeedSource.STALE_MILLIS;
     }
 
     private <T> CompletableFuture<T> onlyOnVoters() {

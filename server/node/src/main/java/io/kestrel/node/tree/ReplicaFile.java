@@ -1,15 +1,15 @@
 package io.kestrel.node.tree;
 
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.consensus.raft.Services;
+import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
-import io.kestrel.log.CheckedFile;
-import io.kestrel.log.DamagedFileException;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
-import io.kestrel.node.NodeConfig;
+import io.kestrel.node.config.NodeConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,7 +91,7 @@ public final class ReplicaFile {
         if (own == null) return;
         UUID other = null;
         for (String address : contacts()) {
-            network.call(address, PeerNetwork.Lane.BULK, Services.NOTHING, new byte[0], ASK_LIMIT)
+            network.call(address, PeerNetwork.Lane.BULK, ConsensusServices.NOTHING, new byte[0], ASK_LIMIT)
                     .exceptionally(_ -> new byte[0])
                     .join();
             network.hangUp(address, PeerNetwork.Lane.BULK);

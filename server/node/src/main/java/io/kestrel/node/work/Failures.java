@@ -1,9 +1,9 @@
 package io.kestrel.node.work;
 
-import io.kestrel.index.DamagedIndexException;
-import io.kestrel.index.IndexClosedException;
-import io.kestrel.index.OutOfTimeException;
-import io.kestrel.log.DamagedLogException;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexClosedException;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.UnavailableException;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;

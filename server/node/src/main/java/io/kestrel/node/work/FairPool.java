@@ -1,8 +1,8 @@
 package io.kestrel.node.work;
 
-import io.kestrel.index.OutOfTimeException;
-import io.kestrel.index.TimeLimit;
-import io.kestrel.node.Caller;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
+import io.kestrel.node.api.Caller;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Threads for work that may wait on the disk. Clients take turns, and none gets more than half the threads, so one
  * with many or expensive requests delays mostly itself. All long walks of the index count as one client's, so that
- * opening more connections does not get them more threads. Threads that do wait for the disk get {@link StandIns}.
+ * opening more connections does not get them more threads. Threads that do wait for the disk get {@link SpareThreads}.
  */
 public final class FairPool implements AutoCloseable {
     private static final long LONG_WALKERS = Long.MIN_VALUE;
     private static final long LONG_WALK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final int MOST_STAND_INS_PER_THREAD = 15;
+    private static final int MOST_SPARE_THREADS_PER_THREAD = 15;
     private static final int MOST_SPINS = 400;
 
     private final ReentrantLock lock = new ReentrantLock();
@@ -39,7 +39,7 @@ public final class FairPool implements AutoCloseable {
     private final int usualThreads;
     private final Thread.Builder newThreads;
     private final Supplier<DiskWait> diskWaitOfThisThread;
-    private final StandIns standIns;
+    private final SpareThreads spareThreads;
     private @Nullable Condition waking;
     private int wantedThreads;
     private int threads;
@@ -71,9 +71,9 @@ public final class FairPool implements AutoCloseable {
         this.threadsForOneClient = Math.max(1, threads / 2);
         this.newThreads = Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon();
         this.diskWaitOfThisThread = diskWaitOfThisThread;
-        this.standIns = new StandIns(name, this::hasBacklog, this::keepStandIns);
-        keepStandIns(0);
-        standIns.start();
+        this.spareThreads = new SpareThreads(name, this::hasBacklog, this::keepSpareThreads);
+        keepSpareThreads(0);
+        spareThreads.start();
     }
 
     /** Fails as unavailable, with the work not begun, if the queue is full or the deadline passes first. Work
@@ -99,7 +99,7 @@ public final class FairPool implements AutoCloseable {
             client.tasks.addLast(task);
             queued++;
             if (offerTurn(client)) wakeOne();
-            if (runnable.size() > idleThreads) standIns.onBacklog();
+            if (runnable.size() > idleThreads) spareThreads.onBacklog();
             return true;
         } finally {
             lock.unlock();
@@ -116,11 +116,11 @@ public final class FairPool implements AutoCloseable {
     }
 
     /** Threads that are no longer wanted end after their next task. */
-    private void keepStandIns(int count) {
+    private void keepSpareThreads(int count) {
         List<Thread> added = new ArrayList<>();
         acquire();
         try {
-            wantedThreads = usualThreads + Math.min(count, MOST_STAND_INS_PER_THREAD * usualThreads);
+            wantedThreads = usualThreads + Math.min(count, MOST_SPARE_THREADS_PER_THREAD * usualThreads);
             for (; threads < wantedThreads; threads++) added.add(newThreads.unstarted(this::work));
         } finally {
             lock.unlock();
@@ -130,11 +130,11 @@ public final class FairPool implements AutoCloseable {
 
     private void work() {
         DiskWait diskWait = diskWaitOfThisThread.get();
-        standIns.watch(diskWait);
+        spareThreads.watch(diskWait);
         try {
             takeTurns();
         } finally {
-            standIns.forget(diskWait);
+            spareThreads.forget(diskWait);
         }
     }
 
@@ -224,7 +224,7 @@ public final class FairPool implements AutoCloseable {
     /** Takes no more work. What is queued still runs, so that every caller gets an answer. */
     @Override
     public void close() {
-        standIns.close();
+        spareThreads.close();
         acquire();
         try {
             closed = true;

@@ -7,7 +7,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
-import io.kestrel.node.Caller;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;

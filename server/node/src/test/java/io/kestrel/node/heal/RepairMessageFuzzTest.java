@@ -3,9 +3,9 @@ package io.kestrel.node.heal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.disks.Mutations;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.Fingerprint;
-import io.kestrel.log.LogEntry;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,7 @@ class RepairMessageFuzzTest {
 
         fuzz(request, EntryRequest::encode, EntryRequest::decode);
         fuzz(entries, EntryRequest::encodeAnswer, request::decodeAnswer);
-        fuzz(new Testimony(true, ANCHOR), Testimony::encode, Testimony::decode);
+        fuzz(new ChainReport(true, ANCHOR), ChainReport::encode, ChainReport::decode);
     }
 
     private static <T> void fuzz(T message, Function<T, byte[]> encoder, Function<byte[], T> decoder) {

@@ -2,10 +2,10 @@ package io.kestrel.node.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.index.PreparedBatch;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.EncodedAppend;
+import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.util.ArrayDeque;
@@ -28,7 +28,7 @@ class BatchesAheadTest {
         }
         Queue<Batch> unread = new ArrayDeque<>(all);
         var random = new SplittableRandom(1);
-        var batches = new BatchesAhead(
+        var batches = new BatchPrefetcher(
                 () -> {
                     if (random.nextInt(5) == 0) throw new IllegalStateException("damaged");
                     return random.nextInt(20) == 0 ? null : unread.poll();

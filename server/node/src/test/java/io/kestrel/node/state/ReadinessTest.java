@@ -3,12 +3,12 @@ package io.kestrel.node.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.EventIndex;
-import io.kestrel.index.IndexOptions;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.EncodedAppend;
-import io.kestrel.log.LogOptions;
+import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import io.kestrel.node.work.Deadlines;
 import java.nio.file.Path;

@@ -3,11 +3,12 @@ package io.kestrel.node.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.Fingerprint;
-import io.kestrel.log.LogEntry;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.node.config.TreeOptions;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.UUID;
@@ -45,7 +46,7 @@ class FeederTest {
     }
 
     private static List<LogEntry> entriesIn(CompletableFuture<byte[]> answer) {
-        return FeedAnswer.decode(answer.orTimeout(1, TimeUnit.MINUTES).join()).entries();
+        return FeedResponse.decode(answer.orTimeout(1, TimeUnit.MINUTES).join()).entries();
     }
 
     private static FeedRequest request(String child, long lastIndex) {
@@ -68,7 +69,7 @@ class FeederTest {
         return new Member(id, id + ":1", id + ":2", id + ":3", false);
     }
 
-    private static final class OneEntry implements Supply {
+    private static final class OneEntry implements FeedSource {
         @Override
         public Fingerprint tip() {
             return at(1);
@@ -95,13 +96,13 @@ class FeederTest {
         }
 
         @Override
-        public Branch fleet(Branch own) {
+        public SubtreeSummary fleet(SubtreeSummary own) {
             return own;
         }
 
         @Override
-        public Outlook outlook(Branch own) {
-            return new Outlook(new UUID(0, 1), 1, null, List.of(), List.of("n1", "parent"), own);
+        public ClusterView clusterView(SubtreeSummary own) {
+            return new ClusterView(new UUID(0, 1), 1, null, List.of(), List.of("n1", "parent"), own);
         }
 
         @Override

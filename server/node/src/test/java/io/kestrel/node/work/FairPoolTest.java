@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.Caller;
+import io.kestrel.node.api.Caller;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

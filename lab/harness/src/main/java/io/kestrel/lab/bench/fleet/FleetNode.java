@@ -1,8 +1,8 @@
 package io.kestrel.lab.bench.fleet;
 
+import io.kestrel.cli.local.NodeHttp;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Pacer;
-import io.kestrel.lab.cluster.NodeHttp;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package io.kestrel.lab.bench.fleet;
 
+import io.kestrel.cli.common.ClusterException;
 import io.kestrel.lab.bench.measure.Pacer;
-import io.kestrel.lab.cluster.ClusterException;
 import io.kestrel.model.TreeStatus;
 import java.time.Duration;
 import java.util.ArrayList;

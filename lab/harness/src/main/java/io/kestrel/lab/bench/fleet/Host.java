@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.fleet;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.Run;
@@ -9,8 +11,6 @@ import io.kestrel.lab.bench.fleet.FleetPlan.Stage;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Waits;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
 import java.io.IOException;

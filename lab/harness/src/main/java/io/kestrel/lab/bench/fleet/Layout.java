@@ -1,10 +1,10 @@
 package io.kestrel.lab.bench.fleet;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.BenchOptions;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.NodeHttp;
-import io.kestrel.lab.cluster.NodeSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.kestrel.lab.bench.fleet;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.common.ClusterException;
 import io.kestrel.lab.bench.measure.Pacer;
-import io.kestrel.lab.cluster.ClusterException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.fleet;
 
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.Child;
@@ -8,7 +9,6 @@ import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.LoneServer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
-import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.model.Position;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,15 +1,15 @@
 package io.kestrel.lab.bench.floor;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.NodeSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -3,14 +3,14 @@ package io.kestrel.lab.bench.floor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
-import io.kestrel.consensus.Listener;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.LogEntry;
-import io.kestrel.log.LogOptions;
+import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Member;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One process of the floor. {@link Floor} sends it commands on standard input, and gets one line back for each. */
-public final class FloorNode implements Listener {
+public final class FloorNode implements CommitListener {
     private final SegmentLog log;
     private final Consensus consensus;
     private final FloorLoad load;

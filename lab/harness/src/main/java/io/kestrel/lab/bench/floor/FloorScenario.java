@@ -1,11 +1,11 @@
 package io.kestrel.lab.bench.floor;
 
+import io.kestrel.cli.common.ClusterException;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
 import io.kestrel.lab.bench.load.Mix;
 import io.kestrel.lab.bench.load.OnSalePlan;
-import io.kestrel.lab.cluster.ClusterException;
 import java.time.Duration;
 
 /** {@code bench floor}. */

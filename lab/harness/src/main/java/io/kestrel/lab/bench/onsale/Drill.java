@@ -1,12 +1,12 @@
 package io.kestrel.lab.bench.onsale;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

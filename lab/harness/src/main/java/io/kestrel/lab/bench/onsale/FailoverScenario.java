@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.onsale;
 
+import io.kestrel.cli.common.ClusterException;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -11,7 +12,6 @@ import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
-import io.kestrel.lab.cluster.ClusterException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

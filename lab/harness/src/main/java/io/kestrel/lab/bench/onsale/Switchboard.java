@@ -1,9 +1,9 @@
 package io.kestrel.lab.bench.onsale;
 
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.FreePorts;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.net.FaultyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;

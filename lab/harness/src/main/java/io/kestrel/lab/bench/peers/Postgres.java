@@ -1,11 +1,11 @@
 package io.kestrel.lab.bench.peers;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.spread.Peer;
 import io.kestrel.lab.bench.spread.Shop;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

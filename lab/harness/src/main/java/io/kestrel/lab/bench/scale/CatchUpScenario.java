@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench.scale;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -14,9 +17,6 @@ import io.kestrel.lab.bench.measure.Timeline.Chart;
 import io.kestrel.lab.bench.measure.Waits;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;

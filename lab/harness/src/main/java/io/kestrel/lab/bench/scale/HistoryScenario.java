@@ -1,5 +1,9 @@
 package io.kestrel.lab.bench.scale;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -13,10 +17,6 @@ import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalCluster;
-import io.kestrel.lab.cluster.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.kestrel.lab.bench.scale;
 
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.NodeSpec;
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.NodeSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

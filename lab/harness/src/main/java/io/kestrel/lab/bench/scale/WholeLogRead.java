@@ -1,10 +1,10 @@
 package io.kestrel.lab.bench.scale;
 
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.client.Scan;
 import io.kestrel.lab.bench.TestBed;
-import io.kestrel.lab.cluster.LocalNode;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;

@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench.spread;
 
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -10,9 +13,6 @@ import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
-import io.kestrel.lab.cluster.ClusterException;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.lab.cluster.NodeSpec;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.spread;
 
+import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -11,7 +12,6 @@ import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
-import io.kestrel.lab.cluster.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.client.Credentials;
 import io.kestrel.gateway.access.Grant;
-import io.kestrel.lab.secrets.Secrets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;

@@ -1,8 +1,8 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.cli.common.ClusterException;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
-import io.kestrel.lab.cluster.ClusterException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;

@@ -1,14 +1,14 @@
 package io.kestrel.lab.torture.machine;
 
-import io.kestrel.lab.cluster.Folders;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.torture.load.Dice;
-import io.kestrel.log.Batch;
-import io.kestrel.log.ChainHead;
-import io.kestrel.log.DamagedLogException;
-import io.kestrel.log.EncodedAppend;
-import io.kestrel.log.LogEntry;
-import io.kestrel.log.LogOptions;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.io.IOException;

@@ -1,13 +1,13 @@
 package io.kestrel.lab.torture.machine;
 
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.disks.NativePowerCut;
 import io.kestrel.disks.PowerCut;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
-import io.kestrel.lab.cluster.Folders;
-import io.kestrel.lab.cluster.LocalNode;
-import io.kestrel.lab.cluster.NodeSpec;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import java.io.IOException;

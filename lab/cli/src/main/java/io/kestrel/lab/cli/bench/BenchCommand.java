@@ -1,0 +1,221 @@
+package io.kestrel.lab.cli.bench;
+
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.lab.bench.fleet.FleetScenario;
+import io.kestrel.lab.bench.fleet.Host;
+import io.kestrel.lab.bench.floor.FloorScenario;
+import io.kestrel.lab.bench.onsale.FailoverScenario;
+import io.kestrel.lab.bench.onsale.Fault;
+import io.kestrel.lab.bench.onsale.OnSaleScenario;
+import io.kestrel.lab.bench.peers.*;
+import io.kestrel.lab.bench.peers.Etcd;
+import io.kestrel.lab.bench.peers.Postgres;
+import io.kestrel.lab.bench.peers.UmaDb;
+import io.kestrel.lab.bench.scale.Absence;
+import io.kestrel.lab.bench.scale.CatchUpScenario;
+import io.kestrel.lab.bench.scale.HistoryScenario;
+import io.kestrel.lab.bench.scale.Past;
+import io.kestrel.lab.bench.spread.OverloadScenario;
+import io.kestrel.lab.bench.spread.SpreadScenario;
+import io.kestrel.lab.bench.storm.Manner;
+import io.kestrel.lab.bench.storm.StormScenario;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One method for each scenario. */
+@Command(
+        name = "bench",
+        description = "Measure one scenario on real node processes, and audit the log afterwards.",
+        synopsisSubcommandLabel = "SCENARIO",
+        commandListHeading = "Scenarios:%n",
+        footer = """
+
+        A missed target is printed as missed. Only a failed audit makes the exit code 1.
+
+        Examples:
+          kestrel bench onsale --scale 0.1
+          kestrel bench spread --peers --json
+          kestrel bench onsale --connect 10.0.0.1:50051""")
+public final class BenchCommand {
+    @Command(description = "The main job: 120,000 appends a second from 400 servers, while a hot show opens.")
+    int onsale(
+            @Mixin BenchRunner runner,
+            @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
+            @Option(
+                            names = "--data-bytes",
+                            paramLabel = "N",
+                            defaultValue = "300",
+                            description = "The mean size of an event's data. Default: ${DEFAULT-VALUE}.")
+                    int dataBytes) {
+        return runner.run(new OnSaleScenario(!noFloor, dataBytes));
+    }
+
+    @Command(description = "The same bytes a second through bare replication.")
+    int floor(@Mixin BenchRunner runner) {
+        return runner.run(new FloorScenario());
+    }
+
+    @Command(description = "The highest rate of simple purchases that keeps their p99 under 50 ms.")
+    int spread(
+            @Mixin BenchRunner runner,
+            @Option(names = "--peers", description = "Measure PostgreSQL, etcd and UmaDB in the same way.")
+                    boolean peers) {
+        return runner.run(new SpreadScenario(peers ? List.of(new Postgres(), new Etcd(), new UmaDb()) : List.of()));
+    }
+
+    @Command(description = "Three times the peak rate, and the same again while the leader is killed.")
+    int overload(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--pin",
+                            split = "/",
+                            paramLabel = "CORES",
+                            description = "Each node's cores, as for taskset: 0-3/4-7/8-11.")
+                    @Nullable
+                    List<String> nodeCores,
+            @Option(names = "--bare", description = "Plain gRPC clients that never hold a call back.") boolean bare) {
+        return runner.run(new OverloadScenario(nodeCores == null ? List.of() : nodeCores, bare));
+    }
+
+    @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")
+    int storm(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--returns",
+                            paramLabel = "N",
+                            defaultValue = "0",
+                            description = "So many uses come back each second, for 6 s.")
+                    int returns) {
+        if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
+        return runner.run(new StormScenario(Manner.LIMIT, returns));
+    }
+
+    @Command(name = "storm-plain", description = "The same crowd with plain DCB conditions only.")
+    int stormPlain(
+            @Mixin BenchRunner runner,
+            @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive) {
+        return runner.run(new StormScenario(naive ? Manner.NAIVE : Manner.PLAIN, 0));
+    }
+
+    @Command(description = "The on-sale on --nodes N processes: 5 voters, 40%% application servers, and read replicas.")
+    int fleet(@Mixin BenchRunner runner, @Mixin FleetOptions fleet) {
+        return runner.run(new FleetScenario(fleet::plan));
+    }
+
+    @Command(name = "fleet-host", description = "One more machine's share of a fleet.")
+    int fleetHost(
+            @Mixin BenchRunner runner,
+            @Mixin FleetOptions fleet,
+            @Option(
+                            names = "--host",
+                            required = true,
+                            paramLabel = "N",
+                            description = "This machine's place in --hosts, counting from 0.")
+                    int host) {
+        if (host < 1 || host >= fleet.hosts.size())
+            throw CommandFailure.invalid(
+                    "--host must be this machine's place in --hosts. Run 'bench fleet' on the first.");
+        return runner.assist("fleet", run -> Host.takePart(run, fleet.plan(run.options()), host));
+    }
+
+    @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")
+    int failover(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--faults",
+                            split = ",",
+                            paramLabel = "FAULT",
+                            defaultValue = "kill,pause,partition,planned,follower,rolling",
+                            description = "Default: ${DEFAULT-VALUE}.")
+                    List<Fault> faults,
+            @Option(
+                            names = "--times",
+                            paramLabel = "N",
+                            defaultValue = "5",
+                            description = "How often each. Default: 5.")
+                    int times) {
+        if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
+        return runner.run(new FailoverScenario(faults, times));
+    }
+
+    @Command(description = "The on-sale on logs of 1, 10 and 100 million events, with cold caches.")
+    int history(
+            @Mixin BenchRunner runner,
+            @Option(
+                            names = "--events",
+                            split = ",",
+                            paramLabel = "N",
+                            description = "The lengths of the logs. Default: those three, scaled.")
+                    @Nullable
+                    List<Long> sizes,
+            @Option(
+                            names = "--memory-mib",
+                            paramLabel = "MIB",
+                            defaultValue = "4096",
+                            description = "Each node's memory, of which half is heap. Default: 4096.")
+                    int memoryMib,
+            @Option(
+                            names = "--cgroup",
+                            paramLabel = "DIR",
+                            description = "A control group below which that cap can be set, page cache included.")
+                    @Nullable
+                    Path cgroup) {
+        if (sizes != null && Collections.min(sizes) < 1) throw CommandFailure.invalid("--events must be 1 or more.");
+        if (memoryMib < 256) throw CommandFailure.invalid("--memory-mib must be 256 or more.");
+        return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib));
+    }
+
+    @Command(description = "The on-sale while a voter returns 20 million events behind.")
+    int catchup(
+            @Mixin BenchRunner runner,
+            @Mixin CatchUpOptions absence,
+            @Option(
+                            names = "--returning",
+                            paramLabel = "HOST:PORT",
+                            description = "With --connect: the gRPC address of the voter that is away.")
+                    @Nullable
+                    String returning,
+            @Option(names = "--at", paramLabel = "TIME", description = "When you will start it: 2027-01-04T18:00:00Z.")
+                    @Nullable
+                    Instant at) {
+        if ((returning == null) != (at == null)) throw CommandFailure.invalid("--returning and --at go together.");
+        var elsewhere = returning == null || at == null ? null : new CatchUpScenario.Elsewhere(returning, at);
+        return runner.run(new CatchUpScenario(absence.behind(), elsewhere));
+    }
+
+    @Command(name = "catchup-folder", description = "Write one voter's data folder, for catchup on several machines.")
+    int catchupFolder(
+            @Mixin BenchRunner runner,
+            @Mixin CatchUpOptions options,
+            @Option(names = "--data", required = true, paramLabel = "DIR", description = "A new folder.") Path data,
+            @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "As for 'kestrel node'.")
+                    String cluster,
+            @Option(names = "--id", required = true, paramLabel = "ID", description = "As for 'kestrel node'.")
+                    String id,
+            @Option(
+                            names = "--voters",
+                            required = true,
+                            split = ",",
+                            paramLabel = "ID=HOST:PORT",
+                            description = "As for 'kestrel node'.")
+                    Map<String, String> voters,
+            @Option(names = "--away", description = "This is the voter that has missed the events.") boolean away) {
+        if (!voters.containsKey(id)) throw CommandFailure.invalid("--id must be one of --voters.");
+        if (Files.exists(data.resolve("log"))) throw CommandFailure.invalid(data + " holds a log already.");
+        return runner.assist("catchup", run -> {
+            Absence absence = Absence.of(run.options(), options.behind());
+            var past = new Past(cluster, new TreeMap<>(voters), absence.plan(), absence.dataBytes());
+            past.writeEvents(data, away ? 0 : absence.missedEvents(), run::say);
+            past.assign(data, id);
+        });
+    }
+}

@@ -1,0 +1,147 @@
+package io.kestrel.lab.cli.bench;
+
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.remote.ClientSecurity;
+import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.Scenario;
+import io.kestrel.lab.bench.report.Report;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that all scenarios share, and what is done before and after each. */
+@SuppressWarnings("NullAway.Init")
+final class BenchRunner {
+    @Mixin
+    Output output;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "FACTOR",
+            description = "Multiplies rates and sizes, for a small machine. Default: 1.")
+    double scale = 1;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "How long to measure.")
+    @Nullable
+    Integer seconds;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "How long to run before measuring.")
+    @Nullable
+    Integer warmUp;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Committed appends a second. In spread, the one rate to try.")
+    @Nullable
+    Double rate;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
+    long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start. Default: 3.")
+    int nodes = 3;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "On the disk to measure. The run's files there are deleted afterwards. Default: data.")
+    Path dir = Path.of("data");
+
+    @Option(
+            names = "--connect",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Use this cluster, which nobody else may write to meanwhile. It keeps the run's events.")
+    List<Address> connect = new ArrayList<>();
+
+    @Option(
+            names = "--node-jvm",
+            paramLabel = "FLAG",
+            description = "One more JVM flag for each node, as in --node-jvm=-Xlog:gc. May be repeated.")
+    List<String> jvmFlags = new ArrayList<>();
+
+    @Option(
+            names = "--node-arg",
+            paramLabel = "WORD",
+            description = "One more argument for each 'kestrel node'. May be repeated.")
+    List<String> nodeArguments = new ArrayList<>();
+
+    @Option(
+            names = "--reports",
+            paramLabel = "DIR",
+            description = "Where the HTML report and the nodes' output go. Default: reports.")
+    Path reports = Path.of("reports");
+
+    @Option(names = "--secure", description = "Start the nodes with TLS on every port, and tokens.")
+    boolean secure;
+
+    @Mixin
+    ClientSecurity security;
+
+    int run(Scenario scenario) {
+        BenchOptions options = options();
+        Path folder = folderFor(scenario.name());
+        output.note("Running " + scenario.name() + " with seed " + seed);
+        try (var run = new Run(scenario.name(), options, folder, output::note)) {
+            scenario.run(run);
+            Report report = run.report();
+            output.note("The report is in " + run.writeHtml());
+            output.result(report::toText, report::toJson);
+            return report.auditPassed() ? ExitCode.OK : ExitCode.FAILED;
+        }
+    }
+
+    /** For a part of a scenario that another machine reports on. */
+    int assist(String scenario, Consumer<Run> part) {
+        try (var run = new Run(scenario, options(), folderFor(scenario), output::note)) {
+            part.accept(run);
+            return ExitCode.OK;
+        }
+    }
+
+    private Path folderFor(String scenario) {
+        return reports.resolve(scenario + "-"
+                + DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").format(LocalDateTime.now(ZoneId.systemDefault())));
+    }
+
+    private BenchOptions options() {
+        if (!(scale > 0)) throw CommandFailure.invalid("--scale must be above 0.");
+        if (rate != null && !(rate > 0)) throw CommandFailure.invalid("--rate must be above 0.");
+        if (seconds != null && seconds < 1) throw CommandFailure.invalid("--seconds must be 1 or more.");
+        if (warmUp != null && warmUp < 0) throw CommandFailure.invalid("--warm-up must be 0 or more.");
+        if (nodes < 1) throw CommandFailure.invalid("--nodes must be 1 or more.");
+        if (secure && !connect.isEmpty())
+            throw CommandFailure.invalid(
+                    "--secure is for nodes that the run starts. With --connect, give --ca and --token-file.");
+        List<String> addresses = connect.stream().map(Address::toString).toList();
+        return new BenchOptions(
+                seed,
+                scale,
+                Optional.ofNullable(seconds).map(Duration::ofSeconds),
+                Optional.ofNullable(warmUp).map(Duration::ofSeconds),
+                rate == null ? OptionalDouble.empty() : OptionalDouble.of(rate),
+                nodes,
+                dir,
+                addresses,
+                jvmFlags,
+                nodeArguments,
+                secure,
+                security.credentials(addresses));
+    }
+}

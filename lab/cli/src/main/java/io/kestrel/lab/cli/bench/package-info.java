@@ -1,0 +1,2 @@
+/** {@code kestrel bench}. */
+package io.kestrel.lab.cli.bench;

@@ -1,0 +1,2 @@
+/** The lab's subcommands of {@code kestrel}. */
+package io.kestrel.lab.cli;

@@ -1,0 +1,157 @@
+package io.kestrel.lab.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each scenario at a tiny scale, on real processes. What it measures is not judged here, only that it does. */
+@Execution(ExecutionMode.CONCURRENT)
+class BenchCommandTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void onSaleRunsTheFloorTheCrowdAndTheAudit() throws IOException {
+        JsonNode result = bench("onsale --scale 0.002 --warm-up 3 --seconds 4");
+
+        assertThat(result.get("p99Ms").fieldNames())
+                .toIterable()
+                .containsExactly("hotSale", "hotRefusal", "bystander", "bystanderInRush");
+        assertThat(result.get("allocatedBytesPerAppend"))
+                .hasSize(5)
+                .allSatisfy(bytes -> assertThat(bytes.asDouble()).isPositive());
+        assertThat(result.get("hotSold").asInt())
+                .as("the code's uses at this scale")
+                .isEqualTo(20);
+        assertThat(List.of("committedPerSecond", "subscriberLagP99Ms", "floorP99Ms"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+        assertThat(result.has("leaderRssMiB")).isTrue();
+        try (Stream<Path> reports = Files.list(folder.resolve("reports"))) {
+            assertThat(reports.findAny().orElseThrow().resolve("index.html"))
+                    .content()
+                    .contains("<svg")
+                    .doesNotContain("NaN");
+        }
+    }
+
+    @Test
+    void spreadTriesTheRateItIsGiven() throws IOException {
+        JsonNode result = bench("spread --scale 0.002 --nodes 1 --rate 200 --warm-up 1 --seconds 1");
+
+        assertThat(result.has("p99Ms") && result.has("peers")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overload", "overload --bare"})
+    void overloadKillsTheLeaderInMidRush(String scenario) throws IOException {
+        JsonNode result = bench(scenario + " --scale 0.002 --rate 20 --warm-up 1 --seconds 1");
+
+        assertThat(result.get("electionsAfterKill").asInt()).isPositive();
+        assertThat(result.has("shareOfPeak") && result.has("recoverySeconds")).isTrue();
+    }
+
+    @Test
+    void aSecureRunPassesItsAudit() throws IOException {
+        JsonNode result = bench("onsale --secure --no-floor --nodes 1 --scale 0.002 --warm-up 1 --seconds 2");
+
+        assertThat(result.get("committedPerSecond").asDouble()).isPositive();
+        assertThat(result.get("subscriberLagP99Ms").asDouble()).isPositive();
+    }
+
+    @Test
+    void failoverMeasuresThePauseThatAFrozenLeaderCauses() throws IOException {
+        JsonNode result = bench("failover --scale 0.002 --warm-up 1 --faults pause --times 1");
+
+        assertThat(result.get("longestGapMs").get("pause").asDouble())
+                .as("no election can begin sooner than this")
+                .isGreaterThan(100);
+        assertThat(result.get("slowSeconds").isNumber()).isTrue();
+    }
+
+    @Test
+    void historySellsOnALogThatWasWrittenBeforehand() throws IOException {
+        JsonNode result =
+                bench("history --scale 0.002 --nodes 1 --events 20000 --memory-mib 512 --warm-up 1 --seconds 1");
+
+        assertThat(result.get("events").asLong()).isBetween(20_000L, 21_000L);
+        assertThat(List.of("slowdown", "restartSeconds", "indexBytesPerEvent"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+        assertThat(result.get("notes").toString()).contains("--cgroup");
+    }
+
+    @Test
+    void catchUpReadsFromTheReturningVoterThroughout() throws IOException {
+        JsonNode result = bench("catchup --scale 0.002 --warm-up 1 --seconds 1");
+
+        assertThat(result.get("behind").asLong()).isGreaterThan(40_000);
+        assertThat(result.get("readsOfReturningNode"))
+                .allSatisfy(reads -> assertThat(reads.asLong()).isPositive());
+        assertThat(List.of("catchUpEventsPerSecond", "slowdown", "longestGapMs"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"storm", "storm-plain", "storm-plain --naive"})
+    void aStormSellsExactlyTheCodesUses(String scenario) throws IOException {
+        JsonNode result = bench(scenario + " --scale 0.002 --nodes 1 --warm-up 1");
+
+        assertThat(result.get("sold").asInt()).isEqualTo(20);
+        assertThat(List.of("allAnsweredSeconds", "attemptsPerSale"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+    }
+
+    @Test
+    void usesThatComeBackAreCounted() throws IOException {
+        JsonNode result = bench("storm --returns 2000 --scale 0.002 --nodes 1 --warm-up 1");
+
+        assertThat(result.get("returned").asInt()).isPositive();
+        assertThat(result.get("sold").asInt())
+                .isBetween(20, 20 + result.get("returned").asInt());
+    }
+
+    @Test
+    void aFleetHealsToOneHashAfterItsFaults() throws IOException {
+        JsonNode result = bench("fleet --nodes 12 --scale 0.05 --warm-up 1 --seconds 2");
+
+        assertThat(List.of("slowdown", "replicaLagP99Ms", "killed", "cutOff"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+        assertThat(result.has("leaderEgressRatio")).isTrue();
+    }
+
+    private JsonNode bench(String words) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(("bench " + words + " --json").split(" ")));
+        arguments.addAll(List.of(
+                "--dir",
+                folder.resolve("data").toString(),
+                "--reports",
+                folder.resolve("reports").toString()));
+        var out = new StringWriter();
+        var err = new StringWriter();
+        int exitCode = Main.run(new PrintWriter(out), new PrintWriter(err), arguments.toArray(String[]::new));
+
+        assertThat(exitCode).as("%s%s", err, out).isZero();
+        assertThat(folder.resolve("data")).isEmptyDirectory();
+        JsonNode result = new ObjectMapper().readTree(out.toString());
+        assertThat(result.get("scenario").asText()).isEqualTo(arguments.get(1));
+        assertThat(result.get("audit").asText()).isEqualTo("ok");
+        assertThat(result.get("seed").isIntegralNumber()).isTrue();
+        assertThat(result.get("unanswered").asInt()).as("%s", result).isZero();
+        return result;
+    }
+}

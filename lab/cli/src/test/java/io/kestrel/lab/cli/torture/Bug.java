@@ -1,0 +1,64 @@
+package io.kestrel.lab.cli.torture;
+
+import io.kestrel.lab.check.Promise;
+import io.kestrel.lab.torture.Fault;
+import java.util.List;
+
+/** A mistake that real stores have made, the fault that brings it out, and the promise that it breaks. */
+enum Bug {
+    WINDOW_IGNORES_UNCOMMITTED_EVENTS(Fault.SLOW_DISK, Promise.CONDITIONAL, new Gutted("sequencer.Window", "exceeds")),
+    ACKNOWLEDGES_BEFORE_SYNC(
+            Fault.POWER_LOSS_EVERYWHERE,
+            Promise.DURABLE,
+            new Gutted("log.write.ActiveSegmentFile", "sync"),
+            // It syncs only when a segment is full.
+            new Preceded("log.write.ActiveSegmentFile", "switchTo", "cutAtEnd"),
+            // Without these two the store notices the loss and stops, which is a slower thing to wait for.
+            new Gutted("log.write.SyncMark", "raiseTo"),
+            new Gutted("consensus.folder.DataFolder", "saveCheckpoint")),
+    REJOIN_RULES_OFF(Fault.AMNESIA, Promise.DURABLE, new Gutted("consensus.rejoin.Standing", "trusted", 1)),
+    FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
+    /** The leader is asked, but nobody waits to reach the head that it names. */
+    STALE_FRESH_READS(Fault.FOLLOWER_LAGS, Promise.FRESH_IS_FRESH, new Gutted("node.read.FreshHead", "position")),
+    FRESH_READS_ASK_NOBODY(
+            Fault.LEADER_ISOLATED, Promise.FRESH_IS_FRESH, new Replaced("node.read.ReadIndex", "get", "anyHeadWillDo")),
+    SUBSCRIPTION_SKIPS(
+            Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch")),
+    /** A client's own deadline would hide this over gRPC. */
+    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.call.Call", "commit"));
+
+    /** What is done to a method of the store. Types are named from {@code io.kestrel} down. */
+    sealed interface Change {
+        String type();
+
+        String method();
+    }
+
+    /** It first calls another method of its object, which takes and returns nothing. */
+    record Preceded(String type, String method, String by) implements Change {}
+
+    /** One call of it begins with {@link BugPlanter#stallOnce}. */
+    record Stalled(String type, String method) implements Change {}
+
+    /** It returns what a static method of {@link BugPlanter} does. */
+    record Replaced(String type, String method, String by) implements Change {}
+
+    /** It does nothing but return this number, or null. */
+    record Gutted(String type, String method, int result) implements Change {
+        Gutted(String type, String method) {
+            this(type, method, 0);
+        }
+    }
+
+    final Fault broughtOutBy;
+    final Promise breaks;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<Change> changes;
+
+    Bug(Fault broughtOutBy, Promise breaks, Change... changes) {
+        this.broughtOutBy = broughtOutBy;
+        this.breaks = breaks;
+        this.changes = List.of(changes);
+    }
+}

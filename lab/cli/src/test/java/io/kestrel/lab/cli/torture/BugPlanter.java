@@ -1,0 +1,163 @@
+package io.kestrel.lab.cli.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.node.read.FreshHead;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.ProtectionDomain;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/** A Java agent that plants a {@link Bug} in a node as its classes load, so that the server needs no switch for it. */
+public final class BugPlanter implements ClassFileTransformer {
+    /** Four seconds past the run's usual deadline. */
+    private static final Duration STALL = Duration.ofSeconds(6);
+
+    private static final AtomicBoolean STALLED = new AtomicBoolean();
+
+    private final Bug bug;
+
+    private BugPlanter(Bug bug) {
+        this.bug = bug;
+    }
+
+    /** The JVM flag that plants it. The jar holds only a manifest, since nodes share this class path. */
+    static String flagFor(Bug bug, Path folder) throws IOException {
+        var manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().putValue("Premain-Class", BugPlanter.class.getName());
+        Path jar = folder.resolve("planter.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        return "-javaagent:" + jar + "=" + bug;
+    }
+
+    /** Fails if the store has changed so that the bug could not be planted, which would look like a blind checker. */
+    static void requireSoil(Bug bug) throws ClassNotFoundException {
+        for (Bug.Change change : bug.changes) {
+            var type = Class.forName("io.kestrel." + change.type(), false, BugPlanter.class.getClassLoader());
+            assertThat(type.getDeclaredMethods())
+                    .as("the methods of %s", type)
+                    .anyMatch(method -> method.getName().equals(change.method()));
+        }
+    }
+
+    public static void premain(String bug, Instrumentation jvm) {
+        jvm.addTransformer(new BugPlanter(Bug.valueOf(bug)));
+    }
+
+    @Override
+    public byte @Nullable [] transform(
+            ClassLoader loader, @Nullable String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
+        if (name == null || !name.startsWith("io/kestrel/")) return null;
+        byte[] planted = bytes;
+        for (Bug.Change change : bug.changes) {
+            if (name.replace('/', '.').equals("io.kestrel." + change.type())) {
+                ClassModel type = ClassFile.of().parse(planted);
+                planted = switch (change) {
+                    case Bug.Gutted gutted ->
+                        rewrite(
+                                type,
+                                change,
+                                (code, result) -> onlyReturn(code, TypeKind.from(result), gutted.result()));
+                    case Bug.Replaced replaced ->
+                        rewrite(
+                                type,
+                                change,
+                                (code, result) -> code.invokestatic(
+                                                ClassDesc.of(BugPlanter.class.getName()),
+                                                replaced.by(),
+                                                MethodTypeDesc.of(result))
+                                        .areturn());
+                    case Bug.Preceded preceded ->
+                        precede(
+                                type,
+                                change,
+                                code -> code.aload(0)
+                                        .invokevirtual(
+                                                type.thisClass().asSymbol(), preceded.by(), ConstantDescs.MTD_void));
+                    case Bug.Stalled _ ->
+                        precede(
+                                type,
+                                change,
+                                code -> code.invokestatic(
+                                        ClassDesc.of(BugPlanter.class.getName()), "stallOnce", ConstantDescs.MTD_void));
+                };
+            }
+        }
+        return planted;
+    }
+
+    public static CompletableFuture<FreshHead> anyHeadWillDo() {
+        return CompletableFuture.completedFuture(new FreshHead(0, Set.of()));
+    }
+
+    public static void stallOnce() throws InterruptedException {
+        if (!STALLED.getAndSet(true)) Thread.sleep(STALL);
+    }
+
+    private static byte[] rewrite(ClassModel type, Bug.Change change, BiConsumer<CodeBuilder, ClassDesc> body) {
+        return ClassFile.of().transformClass(type, (builder, element) -> {
+            if (element instanceof MethodModel method && method.methodName().equalsString(change.method())) {
+                builder.withMethodBody(
+                        method.methodName(),
+                        method.methodType(),
+                        method.flags().flagsMask(),
+                        code -> body.accept(code, method.methodTypeSymbol().returnType()));
+            } else {
+                builder.with(element);
+            }
+        });
+    }
+
+    private static byte[] precede(ClassModel type, Bug.Change change, Consumer<CodeBuilder> first) {
+        CodeTransform callFirst = new CodeTransform() {
+            @Override
+            public void atStart(CodeBuilder code) {
+                first.accept(code);
+            }
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                code.with(element);
+            }
+        };
+        return ClassFile.of()
+                .transformClass(
+                        type,
+                        ClassTransform.transformingMethodBodies(
+                                method -> method.methodName().equalsString(change.method()), callFirst));
+    }
+
+    private static void onlyReturn(CodeBuilder code, TypeKind kind, int result) {
+        switch (kind) {
+            case VOID -> {}
+            case REFERENCE -> code.aconst_null();
+            case LONG -> code.loadConstant((long) result);
+            default -> code.loadConstant(result);
+        }
+        code.return_(kind);
+    }
+}

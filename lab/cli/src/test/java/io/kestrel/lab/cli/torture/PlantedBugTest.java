@@ -1,0 +1,51 @@
+package io.kestrel.lab.cli.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.lab.check.Verdict;
+import io.kestrel.lab.torture.Torture;
+import io.kestrel.lab.torture.TortureOptions;
+import io.kestrel.lab.torture.load.Edition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A run that finds nothing means something only if it would have found these. */
+@Execution(ExecutionMode.CONCURRENT)
+class PlantedBugTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @EnumSource
+    void theRunCatches(Bug bug) throws IOException, ClassNotFoundException {
+        BugPlanter.requireSoil(bug);
+        long seed = Long.getLong("seed", ThreadLocalRandom.current().nextLong(1_000_000_000));
+        var options = new TortureOptions(
+                folder,
+                Duration.ofSeconds(3),
+                Edition.LATEST,
+                seed,
+                3,
+                0,
+                false,
+                300,
+                Set.of(bug.broughtOutBy),
+                TorturedNode.class.getName(),
+                List.of(BugPlanter.flagFor(bug, folder)),
+                false);
+
+        Verdict verdict = Torture.run(options, _ -> {});
+
+        assertThat(verdict.broken()).as("seed %d:%n%s", seed, verdict.report()).contains(bug.breaks);
+        assertThat(Torture.recheck(folder.resolve("seed-" + seed)).broken()).isEqualTo(verdict.broken());
+    }
+}

@@ -1,0 +1,32 @@
+package io.kestrel.lab.cli.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.Main;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+@Isolated("it holds answers to their deadlines, which other tests' nodes would make a matter of luck")
+class ShortTortureTest {
+    /** Each run has a new seed. A failure names it, and leaves its evidence in target/torture. */
+    @Test
+    void aShortRunBreaksNoPromise() {
+        var output = new StringWriter();
+        var out = new PrintWriter(output);
+
+        int exitCode = Main.run(out, out, "torture", "--minutes", "0.5", "--rate", "200", "--dir", "target/torture");
+
+        assertThat(exitCode).as(output.toString()).isZero();
+    }
+
+    @Test
+    void aRunCanUseTlsAndTokens() {
+        var output = new StringWriter();
+        var out = new PrintWriter(output);
+        String command = "torture --secure --minutes 0.05 --rate 200 --faults kill --dir target/torture";
+
+        assertThat(Main.run(out, out, command.split(" "))).as(output.toString()).isZero();
+    }
+}

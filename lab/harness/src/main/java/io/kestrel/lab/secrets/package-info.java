@@ -1,2 +1,0 @@
-/** Makes the certificates and tokens of a cluster. Nodes only read them. */
-package io.kestrel.lab.secrets;

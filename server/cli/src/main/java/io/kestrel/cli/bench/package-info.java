@@ -1,2 +1,0 @@
-/** {@code kestrel bench}. */
-package io.kestrel.cli.bench;

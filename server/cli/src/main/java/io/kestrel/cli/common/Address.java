@@ -1,0 +1,41 @@
+package io.kestrel.cli.common;
+
+import java.net.InetSocketAddress;
+import picocli.CommandLine.TypeConversionException;
+
+/** A {@code host:port} as given on the command line. */
+public record Address(String host, int port) {
+    private static final int HIGHEST_PORT = 65_535;
+
+    public static Address parse(String text) {
+        int colon = text.lastIndexOf(':');
+        String digits = text.substring(colon + 1);
+        int port = digits.matches("[0-9]{1,5}") ? Integer.parseInt(digits) : 0;
+        if (colon < 1 || port < 1 || port > HIGHEST_PORT || text.contains("/")) {
+            throw new TypeConversionException("'" + text + "' is not HOST:PORT, such as 127.0.0.1:50051");
+        }
+        return new Address(text.substring(0, colon).strip(), port);
+    }
+
+    public InetSocketAddress resolve() {
+        var address = new InetSocketAddress(host, port);
+        if (address.isUnresolved())
+            throw CommandFailure.invalid("The host of " + this + " is not known. Check its spelling.");
+        return address;
+    }
+
+    /** Judged by what the name resolves to. One that does not resolve is not. */
+    public boolean isLoopback() {
+        var address = new InetSocketAddress(host, port);
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+
+    public boolean isWildcard() {
+        return host.equals("0.0.0.0") || host.equals("[::]");
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}

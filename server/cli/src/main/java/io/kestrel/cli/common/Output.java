@@ -1,0 +1,35 @@
+package io.kestrel.cli.common;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Where a command speaks. Results go to standard output, for people or as JSON; all else goes to standard error. */
+@SuppressWarnings("NullAway.Init")
+public final class Output {
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec command;
+
+    @Option(names = "--json", description = "Print JSON, one object a line.")
+    boolean json;
+
+    public void result(Supplier<String> forPeople, Supplier<JsonNode> forPrograms) {
+        out().println(json ? forPrograms.get().toString() : forPeople.get());
+    }
+
+    public void note(String text) {
+        command.commandLine().getErr().println(text);
+    }
+
+    /** Whether nobody reads the results any more, as after {@code | head}. */
+    public boolean isClosed() {
+        return out().checkError();
+    }
+
+    private PrintWriter out() {
+        return command.commandLine().getOut();
+    }
+}

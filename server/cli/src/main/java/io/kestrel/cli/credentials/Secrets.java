@@ -1,0 +1,88 @@
+package io.kestrel.cli.credentials;
+
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.client.Credentials;
+import io.kestrel.consensus.peer.NodeCertificate;
+import io.kestrel.gateway.access.Grant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Collection;
+import javax.net.ssl.SSLContext;
+
+/** The folder that {@code kestrel certs} makes: an authority, a folder for each node, and one token of each grant. */
+public record Secrets(Path dir) {
+    public static final Duration USUAL_LIFE = Duration.ofDays(825);
+
+    private interface Step<T> {
+        T run() throws IOException, GeneralSecurityException;
+    }
+
+    /** Makes the authority and the first tokens, unless they exist. */
+    public static Secrets openOrCreate(Path dir) {
+        var secrets = new Secrets(dir);
+        return secrets.attempt(() -> {
+            if (Files.exists(secrets.authority())) return secrets;
+            if (!Files.exists(secrets.tokens().path())) {
+                for (Grant grant : Grant.values()) {
+                    PrivateFiles.write(
+                            secrets.secretFile(grant), secrets.tokens().add(grant.toString(), grant) + "\n");
+                }
+            }
+            Authority.create(dir);
+            return secrets;
+        });
+    }
+
+    public Path authority() {
+        return dir.resolve(NodeCertificate.AUTHORITY_FILE);
+    }
+
+    public TokensFile tokens() {
+        return new TokensFile(dir.resolve("tokens"));
+    }
+
+    public Path folderOf(String node) {
+        return dir.resolve(node);
+    }
+
+    public Path secretFile(Grant grant) {
+        return dir.resolve(grant + ".token");
+    }
+
+    public String secret(Grant grant) {
+        return attempt(() -> Files.readString(secretFile(grant)).strip());
+    }
+
+    /** Replaces any certificate that the node had. */
+    public Path issue(String cluster, String node, Collection<String> hosts, Duration life) {
+        return attempt(() -> {
+            Authority.open(dir).issue(folderOf(node), cluster, node, hosts, life);
+            return folderOf(node);
+        });
+    }
+
+    public Credentials credentials(Grant grant) {
+        String secret = secret(grant);
+        return Credentials.withToken(Credentials.tls(authority()), () -> secret);
+    }
+
+    /** For HTTPS clients. */
+    public SSLContext trust() {
+        return attempt(() -> {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, NodeCertificate.trusting(authority()).getTrustManagers(), null);
+            return context;
+        });
+    }
+
+    private <T> T attempt(Step<T> step) {
+        try {
+            return step.run();
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ClusterException("Cannot use the secrets in " + dir + ": " + e, e);
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** A first look at Kestrel: an on-sale that loses its leader. */
-package io.kestrel.cli.demo;

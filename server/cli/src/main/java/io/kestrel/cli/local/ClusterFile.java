@@ -1,0 +1,65 @@
+package io.kestrel.cli.local;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.credentials.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * {@code cluster.json}, with which scripts drive and break a local cluster, and from which it is resumed.
+ *
+ * @param founded remembered here so that a cluster whose disks were all wiped is not quietly founded again
+ * @param voters the founding voters, as given to {@code kestrel node}
+ */
+public record ClusterFile(String cluster, boolean founded, String voters, List<Node> nodes) {
+    public static final String NAME = "cluster.json";
+    static final String SECRETS = "secrets";
+    private static final ObjectMapper JSON =
+            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    /** @param command restarts the node in the foreground */
+    public record Node(
+            String id,
+            long pid,
+            String grpc,
+            String http,
+            String peer,
+            String dataDir,
+            String log,
+            List<String> command) {}
+
+    public static Optional<ClusterFile> readFrom(Path dir) {
+        Path file = dir.resolve(NAME);
+        if (!Files.exists(file)) return Optional.empty();
+        try {
+            return Optional.of(JSON.readerFor(ClusterFile.class)
+                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(Files.readAllBytes(file)));
+        } catch (IOException e) {
+            throw new ClusterException(file + " does not describe a cluster. Restore it, or choose another folder.", e);
+        }
+    }
+
+    /** Where the cluster in {@code dir} keeps its certificates and tokens, if it is a secure one. */
+    public Optional<Secrets> secretsIn(Path dir) {
+        boolean secure = nodes.stream().anyMatch(node -> node.command().contains("--tls"));
+        return secure ? Optional.of(new Secrets(dir.resolve(SECRETS))) : Optional.empty();
+    }
+
+    void writeTo(Path dir) {
+        Path draft = dir.resolve(NAME + ".tmp");
+        try {
+            Files.createDirectories(dir);
+            Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+            Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ClusterException("Cannot write " + dir.resolve(NAME) + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,307 @@
+package io.kestrel.cli.local;
+
+import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.client.Credentials;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Node processes on this machine, on this process's class path. Unless detached, they end when this process does,
+ * however it ends. The folder holds {@code cluster.json}, a data folder for each node, and {@code logs/}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final String HOST = "127.0.0.1";
+
+    private final ClusterOptions options;
+    private final @Nullable Secrets secrets;
+    private final String name;
+    private final String foundingVoters;
+    private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+    private final List<Integer> claimedPorts = new CopyOnWriteArrayList<>();
+    private volatile boolean founded;
+
+    private LocalCluster(ClusterOptions options) {
+        this.options = options;
+        Optional<ClusterFile> earlier = ClusterFile.readFrom(options.dir());
+        secrets = options.secure()
+                ? Secrets.openOrCreate(options.dir().resolve(ClusterFile.SECRETS))
+                : earlier.flatMap(file -> file.secretsIn(options.dir())).orElse(null);
+        if (earlier.isPresent()) {
+            ClusterFile file = earlier.get();
+            for (ClusterFile.Node node : file.nodes()) {
+                nodes.add(newNode(node.id(), node.grpc(), node.http(), node.peer(), (int) file.nodes().stream()
+                        .filter(other -> !NodeSpec.isReplica(other.id()))
+                        .count()));
+            }
+            name = file.cluster();
+            foundingVoters = file.voters();
+            founded = file.founded();
+        } else {
+            for (int i = 0; i < options.nodes(); i++) nodes.add(newNode("n", i));
+            name = "local-"
+                    + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+            foundingVoters = nodes.stream()
+                    .map(node -> node.id() + "=" + node.spec().advertisedPeer())
+                    .collect(Collectors.joining(","));
+            for (int i = 0; i < options.replicas(); i++) nodes.add(newNode("r", options.nodes() + i));
+        }
+    }
+
+    /** Founds a cluster in an empty folder, or resumes the one there. Returns when every node is ready. */
+    public static LocalCluster start(ClusterOptions options) {
+        LocalCluster cluster = prepare(options);
+        try {
+            cluster.startAll();
+            cluster.found();
+            cluster.awaitReady();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Chooses names and addresses but starts nothing, for callers that take the steps of {@link #start} themselves. */
+    public static LocalCluster prepare(ClusterOptions options) {
+        return new LocalCluster(options);
+    }
+
+    public Path dir() {
+        return options.dir();
+    }
+
+    public String name() {
+        return name;
+    }
+
+    /** Empty unless the cluster is a secure one. */
+    public Optional<Secrets> secrets() {
+        return Optional.ofNullable(secrets);
+    }
+
+    /** What a client needs in order to do anything here. */
+    public Credentials credentials() {
+        return secrets == null ? Credentials.none() : secrets.credentials(Grant.ADMIN);
+    }
+
+    public List<LocalNode> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    public List<LocalNode> voters() {
+        return nodes.stream().filter(node -> !node.spec().isReplica()).toList();
+    }
+
+    public List<LocalNode> replicas() {
+        return nodes.stream().filter(node -> node.spec().isReplica()).toList();
+    }
+
+    /** See {@link NodeSpec#isReplica} for the ids. */
+    public LocalNode node(String id) {
+        return nodes.stream()
+                .filter(node -> node.id().equals(id))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("no node " + id + " among " + nodes));
+    }
+
+    public List<LocalNode> allBut(LocalNode one) {
+        return nodes.stream().filter(node -> !node.id().equals(one.id())).toList();
+    }
+
+    public List<String> grpcAddresses() {
+        return nodes.stream().map(node -> node.spec().grpc()).toList();
+    }
+
+    /** Starts every node that is down, without waiting for any. */
+    public void startAll() {
+        try {
+            for (LocalNode node : nodes) {
+                if (!node.isAlive()) node.spawn();
+            }
+        } finally {
+            save();
+        }
+    }
+
+    /** Does what {@code kestrel init} does, unless it has been done. */
+    public void found() {
+        if (founded) return;
+        var refusal = new AtomicReference<>("not every node answers");
+        Waiting.untilTrue(
+                Waiting.PATIENCE,
+                () -> tryToFound(refusal),
+                () -> "Cannot found the cluster: " + refusal + "\n" + describe());
+        founded = true;
+        save();
+    }
+
+    /** Waits for every node but those killed or stopped on purpose. Fails at once if one ends by itself. */
+    public void awaitReady() {
+        awaitReady(Waiting.PATIENCE);
+    }
+
+    public void awaitReady(Duration limit) {
+        Waiting.untilTrue(
+                limit,
+                () -> {
+                    requireNoneEnded();
+                    return nodes.stream().filter(LocalNode::isAlive).allMatch(LocalNode::isReady);
+                },
+                () -> "The cluster is still not ready.\n" + describe());
+    }
+
+    /** The ready node that claims to lead in the highest term, if any does right now. */
+    public Optional<LocalNode> findLeader() {
+        return voters().stream()
+                .flatMap(node -> node.status().stream())
+                .filter(status -> status.ready() && status.role() == NodeStatus.Role.LEADER)
+                .max(Comparator.comparingLong(NodeStatus::term))
+                .map(status -> node(status.node()));
+    }
+
+    /** Waits until there is one. */
+    public LocalNode leader() {
+        return Waiting.until(Waiting.PATIENCE, this::findLeader, () -> "There is still no leader.\n" + describe());
+    }
+
+    public List<LocalNode> followers() {
+        return allBut(leader()).stream()
+                .filter(node -> !node.spec().isReplica())
+                .toList();
+    }
+
+    /** Starts one more node on an empty disk. It waits until it is made a member. */
+    public LocalNode addNode() {
+        LocalNode node;
+        synchronized (this) {
+            node = newNode(
+                    "n",
+                    nodes.stream()
+                            .mapToInt(other -> other.spec().number())
+                            .max()
+                            .orElse(0));
+            nodes.add(node);
+        }
+        node.start();
+        return node;
+    }
+
+    /** Kills a node that is no longer a member, and forgets it. Its files stay. */
+    public void discard(LocalNode node) {
+        node.kill();
+        nodes.remove(node);
+        save();
+    }
+
+    /** Stops every node politely, all at once. */
+    public void stopAll() {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            nodes.stream().filter(LocalNode::isAlive).forEach(node -> threads.execute(node::stop));
+        }
+    }
+
+    public void killAll() {
+        nodes.forEach(LocalNode::kill);
+    }
+
+    public String describe() {
+        return nodes.stream().map(node -> node.id() + ": " + node.describe()).collect(Collectors.joining("\n"));
+    }
+
+    /** Kills every node, detached or not. The folder stays; see {@link Folders#delete}. */
+    @Override
+    public void close() {
+        killAll();
+        claimedPorts.forEach(FreePorts::release);
+        claimedPorts.clear();
+    }
+
+    String foundingVoters() {
+        return foundingVoters;
+    }
+
+    boolean detached() {
+        return options.detached();
+    }
+
+    /** Writes {@code cluster.json}. Starting a node does so too. */
+    public synchronized void save() {
+        List<ClusterFile.Node> entries = nodes.stream()
+                .map(node -> new ClusterFile.Node(
+                        node.id(),
+                        node.pid(),
+                        node.spec().grpc(),
+                        node.spec().http(),
+                        node.spec().peer(),
+                        node.dataDir().toString(),
+                        node.logFile().toString(),
+                        node.command()))
+                .toList();
+        new ClusterFile(name, founded, foundingVoters, entries).writeTo(dir());
+    }
+
+    private boolean tryToFound(AtomicReference<String> refusal) {
+        requireNoneEnded();
+        List<NodeStatus> statuses =
+                voters().stream().flatMap(node -> node.status().stream()).toList();
+        if (statuses.size() < voters().size()) return false;
+        if (statuses.stream().allMatch(status -> status.history() != null)) return true;
+        try {
+            NodeHttp.Answer answer = nodes.getFirst().http().post("/v1/admin/init", "{}");
+            refusal.set(answer.body());
+            return answer.code() == 200;
+        } catch (IOException e) {
+            refusal.set(e.toString());
+            return false;
+        }
+    }
+
+    private void requireNoneEnded() {
+        nodes.stream().filter(LocalNode::endedByItself).forEach(LocalNode::requireAlive);
+    }
+
+    private LocalNode newNode(String prefix, int index) {
+        return newNode(
+                prefix + (index + 1),
+                address(3 * index),
+                address(3 * index + 1),
+                address(3 * index + 2),
+                options.nodes());
+    }
+
+    private LocalNode newNode(String id, String grpc, String http, String peer, int clusterSize) {
+        var spec = new NodeSpec(
+                id,
+                options.dir().resolve(id),
+                grpc,
+                http,
+                peer,
+                peer,
+                List.of(),
+                NodeSpec.isReplica(id) ? JvmFlags.small() : options.jvmFlags().apply(clusterSize),
+                NodeSpec.MAIN_CLASS,
+                List.of());
+        return new LocalNode(this, options.customiser().apply(spec));
+    }
+
+    private String address(int offset) {
+        if (options.basePort() != 0) return HOST + ":" + (options.basePort() + offset);
+        int port = FreePorts.claim();
+        claimedPorts.add(port);
+        return HOST + ":" + port;
+    }
+}

@@ -1,0 +1,135 @@
+package io.kestrel.cli.local;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Plain calls to one node's HTTP port, with no retries and no redirection. */
+public final class NodeHttp {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final HttpClient PLAIN = newClient().build();
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+    private final String base;
+    private final HttpClient client;
+    private final @Nullable String token;
+
+    public record Answer(int code, String body) {
+        public JsonNode json() {
+            try {
+                return JSON.readTree(body);
+            } catch (IOException e) {
+                throw new UncheckedIOException("HTTP " + code + " came with no JSON: " + body, e);
+            }
+        }
+    }
+
+    public NodeHttp(String address) {
+        this(address, null);
+    }
+
+    /** With secrets, it uses TLS and their admin's token. */
+    public NodeHttp(String address, @Nullable Secrets secrets) {
+        base = (secrets == null ? "http://" : "https://") + address;
+        client = secrets == null
+                ? PLAIN
+                : newClient().sslContext(secrets.trust()).build();
+        token = secrets == null ? null : secrets.secret(Grant.ADMIN);
+    }
+
+    public Answer post(String path, String json) throws IOException {
+        return send(request(path)
+                .timeout(CALL_TIMEOUT)
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(json)));
+    }
+
+    /** Empty if the node is down, frozen or not listening yet. */
+    public Optional<NodeStatus> status() {
+        try {
+            Answer answer = send(request("/v1/status").timeout(STATUS_TIMEOUT));
+            return answer.code() == 200 ? Optional.of(toStatus(answer.json())) : Optional.empty();
+        } catch (IOException | UncheckedIOException unreachable) {
+            return Optional.empty();
+        }
+    }
+
+    /** One of the node's Prometheus samples, by its name and labels. Empty if the node does not tell. */
+    public OptionalDouble metric(String sample) {
+        try {
+            return send(request("/metrics").timeout(STATUS_TIMEOUT))
+                    .body()
+                    .lines()
+                    .filter(line -> line.startsWith(sample + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(sample.length())))
+                    .findFirst();
+        } catch (IOException unreachable) {
+            return OptionalDouble.empty();
+        }
+    }
+
+    private HttpRequest.Builder request(String path) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path));
+        return token == null ? request : request.header("Authorization", "Bearer " + token);
+    }
+
+    private static HttpClient.Builder newClient() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+    }
+
+    private Answer send(HttpRequest.Builder request) throws IOException {
+        try {
+            HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+            return new Answer(response.statusCode(), response.body());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted", e);
+        }
+    }
+
+    private static NodeStatus toStatus(JsonNode json) {
+        String history = json.path("history").textValue();
+        List<Member> members = json.path("members")
+                .valueStream()
+                .map(member -> new Member(
+                        member.path("id").asText(),
+                        member.path("peer").asText(),
+                        member.path("grpc").asText(),
+                        member.path("http").asText(),
+                        member.path("voter").asBoolean()))
+                .toList();
+        return new NodeStatus(
+                json.path("node").asText(),
+                NodeStatus.Role.valueOf(json.path("role").asText().toUpperCase(Locale.ROOT)),
+                json.path("ready").asBoolean(),
+                json.path("leader").textValue(),
+                Position.of(json.path("head").asLong()),
+                json.path("term").asLong(),
+                history == null ? null : UUID.fromString(history),
+                json.path("waitingFor").textValue(),
+                members,
+                json.has("details")
+                        ? JSON.convertValue(json.get("details"), new TypeReference<Map<String, Object>>() {})
+                        : Map.of());
+    }
+}

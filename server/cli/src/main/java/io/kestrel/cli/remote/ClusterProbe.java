@@ -1,0 +1,144 @@
+package io.kestrel.cli.remote;
+
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.Credentials;
+import io.kestrel.client.NodeHandle;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.TreeStatus;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * What each node says about itself: those at the given addresses, and the members that they know.
+ *
+ * @param answers by gRPC address; empty for a node that did not answer
+ */
+record ClusterProbe(Map<String, Optional<NodeStatus>> answers) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final int MOST_AT_ONCE = 64;
+
+    static ClusterProbe of(ConnectOptions connection) {
+        Duration timeout = connection.timeoutOr(TIMEOUT);
+        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
+        var survey = new ClusterProbe(answers);
+        Credentials credentials = connection.credentials();
+        try (ClientRuntime runtime = ClientRuntime.start(1)) {
+            answers.putAll(ask(runtime, credentials, connection.addresses(), timeout));
+            for (List<String> next = survey.notYetAsked(); !next.isEmpty(); next = survey.notYetAsked())
+                answers.putAll(ask(runtime, credentials, next, timeout));
+        }
+        if (survey.statuses().isEmpty()) {
+            throw new CommandFailure(
+                    ExitCode.UNAVAILABLE,
+                    "No node answers at " + String.join(", ", answers.keySet())
+                            + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect. One that uses TLS needs --ca, and must be named as in its certificate.");
+        }
+        return survey;
+    }
+
+    /** No node knows all read replicas, so they are found by walking down their tree. */
+    private List<String> notYetAsked() {
+        Set<String> heard = statuses().stream().map(NodeStatus::node).collect(Collectors.toSet());
+        Map<String, String> named = new LinkedHashMap<>();
+        voters().forEach(voter -> named.put(voter.id(), voter.grpcAddress()));
+        statuses().forEach(status -> named.putAll(TreeStatus.of(status).children()));
+        named.keySet().removeAll(heard);
+        return named.values().stream()
+                .filter(address -> !address.isEmpty() && !answers.containsKey(address))
+                .distinct()
+                .limit(MOST_AT_ONCE)
+                .toList();
+    }
+
+    /** The read replicas that answered, shallowest first. */
+    List<NodeStatus> replicas() {
+        return statuses().stream()
+                .filter(status -> status.role() == NodeStatus.Role.REPLICA)
+                .sorted(Comparator.comparingLong(
+                                (NodeStatus status) -> TreeStatus.of(status).depth())
+                        .thenComparing(NodeStatus::node))
+                .toList();
+    }
+
+    /** In events. The nodes were asked at slightly different times, so it is rough. */
+    long lagOf(NodeStatus status) {
+        return Math.max(
+                0, bestInformed().orElse(status).head().value() - status.head().value());
+    }
+
+    List<NodeStatus> statuses() {
+        return answers.values().stream().flatMap(Optional::stream).toList();
+    }
+
+    Optional<NodeStatus> statusOf(String id) {
+        return statuses().stream().filter(status -> status.node().equals(id)).findAny();
+    }
+
+    Optional<String> addressOf(String id) {
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue()
+                        .filter(status -> status.node().equals(id))
+                        .isPresent())
+                .map(Map.Entry::getKey)
+                .findAny();
+    }
+
+    /** The node whose word counts most: the newest leader if there is one. */
+    Optional<NodeStatus> bestInformed() {
+        return statuses().stream()
+                .max(Comparator.comparing((NodeStatus status) -> status.role() != NodeStatus.Role.REPLICA)
+                        .thenComparing(NodeStatus::ready)
+                        .thenComparingLong(NodeStatus::term)
+                        .thenComparing(status -> status.role() == NodeStatus.Role.LEADER));
+    }
+
+    List<Member> voters() {
+        return bestInformed().map(NodeStatus::members).orElse(List.of()).stream()
+                .filter(Member::voter)
+                .map(this::withAddresses)
+                .toList();
+    }
+
+    /** A node that has restarted knows no client addresses for a member that has been down since. Another node may. */
+    private Member withAddresses(Member member) {
+        if (!member.grpcAddress().isEmpty()) return member;
+        return statuses().stream()
+                .flatMap(status -> status.members().stream())
+                .filter(known ->
+                        known.id().equals(member.id()) && !known.grpcAddress().isEmpty())
+                .findAny()
+                .orElse(member);
+    }
+
+    boolean hasLeader() {
+        return statuses().stream().anyMatch(status -> status.ready() && status.role() == NodeStatus.Role.LEADER);
+    }
+
+    private static Map<String, Optional<NodeStatus>> ask(
+            ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
+        Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
+        for (String address : addresses) {
+            NodeHandle node = NodeHandle.open(runtime, address, credentials);
+            calls.put(address, node.status(timeout).handle((status, failure) -> {
+                node.close();
+                // A node that turns the token away has answered, and what it said is what the operator needs to hear.
+                if (failure != null && failure.getCause() instanceof InvalidRequestException denial) throw denial;
+                return Optional.ofNullable(status);
+            }));
+        }
+        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
+        calls.forEach((address, call) -> answers.put(address, call.join()));
+        return answers;
+    }
+}

@@ -1,0 +1,108 @@
+package io.kestrel.cli.remote;
+
+import io.kestrel.cli.cluster.UpCommand;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.Credentials;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.NodeHandle;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.UnavailableException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that say which cluster a command is for. */
+public final class ConnectOptions {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    @Option(
+            names = {"-c", "--connect"},
+            paramLabel = "HOST:PORT",
+            split = ",",
+            defaultValue = "${env:KESTREL_CONNECT}",
+            description =
+                    "The gRPC address of any node, or of several. Default: $KESTREL_CONNECT, else the cluster in ./data, else 127.0.0.1:50051.")
+    @Nullable
+    List<Address> given;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Connect to the cluster that 'up' started in DIR.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep trying.")
+    @Nullable
+    Double timeoutSeconds;
+
+    @Mixin
+    ClientSecurity security = new ClientSecurity();
+
+    /** For a cluster that 'up' started, its own admin's. */
+    public Credentials credentials() {
+        Path local = dir != null || given != null ? dir : Path.of(UpCommand.DEFAULT_DIR);
+        return Optional.ofNullable(local)
+                .filter(folder -> Files.exists(folder.resolve(ClusterFile.NAME)))
+                .flatMap(folder -> ClusterFile.readFrom(folder).flatMap(file -> file.secretsIn(folder)))
+                .map(own -> security.credentials(addresses(), own.authority(), own.secretFile(Grant.ADMIN)))
+                .orElseGet(() -> security.credentials(addresses()));
+    }
+
+    public List<String> addresses() {
+        if (dir != null) {
+            Path named = dir;
+            return addressesIn(named)
+                    .orElseThrow(() -> CommandFailure.invalid(
+                            "There is no cluster in " + named + ". Start one with 'kestrel up'."));
+        }
+        if (given != null) return given.stream().map(Address::toString).toList();
+        return addressesIn(Path.of(UpCommand.DEFAULT_DIR)).orElse(List.of("127.0.0.1:" + UpCommand.DEFAULT_BASE_PORT));
+    }
+
+    Duration timeout() {
+        return timeoutOr(DEFAULT_TIMEOUT);
+    }
+
+    public Duration timeoutOr(Duration usual) {
+        if (timeoutSeconds == null) return usual;
+        if (timeoutSeconds < 0.001 || !Double.isFinite(timeoutSeconds))
+            throw CommandFailure.invalid("--timeout must be a number of seconds above 0.");
+        return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+    }
+
+    public KestrelClient open() {
+        return KestrelClient.builder(addresses())
+                .credentials(credentials())
+                .timeout(timeout())
+                .build();
+    }
+
+    public NodeHandle openNode(ClientRuntime runtime, String address) {
+        return NodeHandle.open(runtime, address, credentials());
+    }
+
+    /** The client gives only its last reason for failing, which need not say whom it tried. */
+    void read(Consumer<KestrelClient> reads) {
+        try (KestrelClient client = open()) {
+            reads.accept(client);
+        } catch (UnavailableException e) {
+            throw new UnavailableException(
+                    "No answer from " + String.join(", ", addresses()) + ". The last try ended with: " + e.getMessage(),
+                    e.retryAfter());
+        }
+    }
+
+    private static Optional<List<String>> addressesIn(Path dir) {
+        // Looking first spares most runs the loading of the JSON mapper.
+        if (!Files.exists(dir.resolve(ClusterFile.NAME))) return Optional.empty();
+        return ClusterFile.readFrom(dir)
+                .map(file -> file.nodes().stream().map(ClusterFile.Node::grpc).toList());
+    }
+}

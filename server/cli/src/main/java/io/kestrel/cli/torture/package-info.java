@@ -1,2 +1,0 @@
-/** The {@code torture} command, and the main class of the nodes that it starts. */
-package io.kestrel.cli.torture;

@@ -1,0 +1,253 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Identity.Stage;
+import io.kestrel.consensus.folder.RestoreMark;
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.model.InvalidRequestException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How an empty node gets a history: by founding one, or by meeting it.
+ *
+ * <p>The first voter by id leads every founding, so two cannot cross. It has each voter pledge that it is empty, and then
+ * takes up the history itself. Before that moment a new attempt simply starts again. After it, any pledged voter that
+ * meets the history takes it up as a founder, so an interrupted founding finishes by itself. An empty node that meets a
+ * history to which it never pledged may have been wiped, and joins as one that has lost data.
+ *
+ * <p>Voters may also found on a restored log, if each has the very same one. Such a node never joins a history to which
+ * it did not pledge: Raft would take its entries for that history's own, wherever index and term happen to match.
+ */
+final class Bootstrap {
+    private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
+    private static final Duration STEP_LIMIT = Duration.ofSeconds(10);
+    private static final Duration WHOLE_LIMIT = Duration.ofSeconds(30);
+
+    private enum Step {
+        LEAD,
+        PLEDGE
+    }
+
+    private final VoterContext context;
+    private final DataFolder folder;
+    private final SegmentLog log;
+    private final Runnable onHistory;
+    private final Object leading = new Object();
+    /** The same for every attempt of this process, so that a late message from one cannot spoil the next. */
+    private final UUID proposal = UUID.randomUUID();
+
+    private final RestoreMark restoreMark;
+    private final boolean restored;
+    private boolean pledgedSinceBoot;
+    private boolean takenUp;
+
+    Bootstrap(VoterContext context, DataFolder folder, SegmentLog log, Runnable onHistory) {
+        this.context = context;
+        this.folder = folder;
+        this.log = log;
+        this.onHistory = onHistory;
+        restoreMark = new RestoreMark(context.options().directory());
+        restored = folder.history() == null && restoreMark.exists();
+        if (restored) restoreMark.requireWhole(log);
+        else closeRestore();
+    }
+
+    boolean isRestored() {
+        return restored;
+    }
+
+    void serve() {
+        context.network()
+                .serve(
+                        ConsensusServices.BOOTSTRAP,
+                        request -> AdminReply.of(() -> onRequest(new Decoder(request)), context.pool()));
+    }
+
+    /** Blocks until this node is confirmed in the new cluster. */
+    UUID found() {
+        Identity known = folder.identity();
+        boolean unfinished = known != null && known.stage() == Stage.FOUNDER && hasNoEntryOfItsOwn();
+        if (!unfinished) {
+            requireEmpty();
+            if (!voters().containsKey(context.id())) {
+                throw InvalidRequestException.malformed(
+                        "voters", context.id() + " is not among its own --voters; run init on one that is");
+            }
+            ask(voters().keySet().iterator().next(), Step.LEAD);
+        }
+        if (!context.await(WHOLE_LIMIT, () -> context.self().standing() == Standing.CONFIRMED)) {
+            throw Raft.unavailable(
+                    "the cluster is founded, but has no leader yet. It will finish once every voter is running.");
+        }
+        return Objects.requireNonNull(folder.history());
+    }
+
+    /** The history that an empty node should take up, given what it has heard, or null if that is not yet clear. */
+    static @Nullable Report chooseHistory(Collection<Report> reports) {
+        List<Report> founded =
+                reports.stream().filter(report -> report.history() != null).toList();
+        if (founded.stream().map(Report::history).distinct().count() == 1) return founded.getFirst();
+        return founded.stream()
+                .filter(report -> !report.leader().isEmpty())
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean isPledgedTo(Report report) {
+        Identity known = folder.identity();
+        return known != null && known.history().equals(report.history());
+    }
+
+    /** Blocks. */
+    synchronized void takeUp(UUID history, Map<String, String> founders) {
+        if (takenUp || context.self().isStopped()) return;
+        // A full disk can stop this between the two files, and then it runs again.
+        if (folder.history() == null) saveHistory(history, founders);
+        folder.saveVote(folder.bootVote());
+        closeRestore();
+        takenUp = true;
+        onHistory.run();
+    }
+
+    /**
+     * JRaft takes the voters from its options only if its log is empty, so every founder adds the same entry that names
+     * them. The mark goes last, so that a restart in between finishes this.
+     */
+    private void closeRestore() {
+        if (!restoreMark.exists()) return;
+        if (log.lastIndex() > 0 && restoreMark.matches(log)) {
+            Voters founders = Voters.of(
+                    Objects.requireNonNull(folder.identity()).founders().keySet());
+            log.append(List.of(new LogEntry(
+                    log.lastIndex() + 1,
+                    RestoreMark.TERM,
+                    LogEntry.Kind.CONFIGURATION,
+                    founders.writeTo(new Encoder()).toBytes())));
+        }
+        restoreMark.remove();
+    }
+
+    private void saveHistory(UUID history, Map<String, String> founders) {
+        Identity known = folder.identity();
+        if (known != null && known.history().equals(history)) {
+            if (pledgedSinceBoot) {
+                // Every founder has pledged that it reads the same formats.
+                context.format().raiseTo(context.network().versions().newestFormat());
+                context.format().save();
+            }
+            folder.saveIdentity(known.withStage(Stage.FOUNDER));
+            // A process that is older than the history has forgotten none of it.
+            context.self().raiseTo(pledgedSinceBoot ? Standing.VOUCHED : Standing.UNCONFIRMED);
+        } else {
+            LOG.info("{} has no history of its own, and joins {}", context.id(), history);
+            folder.saveIdentity(
+                    new Identity(context.network().cluster(), context.id(), Stage.JOINED, history, founders, true));
+        }
+    }
+
+    private void ask(String voter, Step step) {
+        byte[] request = new Encoder()
+                .choice(step)
+                .text(voter)
+                .textMap(voters())
+                .uuid(proposal)
+                .text(startingPoint())
+                .number(context.network().versions().newestFormat())
+                .toBytes();
+        if (voter.equals(context.id())) {
+            onRequest(new Decoder(request));
+            return;
+        }
+        String address = Objects.requireNonNull(voters().get(voter));
+        Duration limit = step == Step.LEAD ? WHOLE_LIMIT : STEP_LIMIT;
+        AdminReply.await(
+                "Every voter must be running, but " + voter,
+                context.network().call(address, Lane.CALLS, ConsensusServices.BOOTSTRAP, request, limit));
+    }
+
+    private void onRequest(Decoder in) {
+        Step step = in.choice(Step.values());
+        String addressee = in.text();
+        Set<String> ids = in.textMap().keySet();
+        if (!addressee.equals(context.id()) || !ids.equals(voters().keySet())) {
+            throw InvalidRequestException.malformed(
+                    "voters",
+                    "expected %s with voters %s, but found %s with %s. Start every node with the same --voters."
+                            .formatted(addressee, ids, context.id(), voters().keySet()));
+        }
+        switch (step) {
+            case LEAD -> lead();
+            case PLEDGE -> pledge(in.uuid(), in.text(), in.number());
+        }
+    }
+
+    private void lead() {
+        synchronized (leading) {
+            voters().keySet().forEach(voter -> ask(voter, Step.PLEDGE));
+            takeUp(proposal, voters());
+            LOG.info("Founded cluster {} with history {}", context.network().cluster(), proposal);
+        }
+    }
+
+    private synchronized void pledge(UUID history, String leadersStartingPoint, long leadersFormat) {
+        requireEmpty();
+        int format = context.network().versions().newestFormat();
+        if (format != leadersFormat) {
+            throw InvalidRequestException.malformed(
+                    "cluster",
+                    "%s reads entry formats up to %d, but the first voter up to %d. Found a cluster with one release on every voter."
+                            .formatted(context.id(), format, leadersFormat));
+        }
+        if (!leadersStartingPoint.equals(startingPoint())) {
+            throw InvalidRequestException.malformed(
+                    "cluster",
+                    "%s starts from %s, but the first voter from %s. Restore the same backup on every voter."
+                            .formatted(context.id(), startingPoint(), leadersStartingPoint));
+        }
+        folder.saveIdentity(
+                new Identity(context.network().cluster(), context.id(), Stage.PLEDGED, history, voters(), false));
+        // Entries without a vote would look like a loss at the next start.
+        if (restored) folder.saveVote(folder.bootVote());
+        pledgedSinceBoot = true;
+    }
+
+    private void requireEmpty() {
+        if (folder.history() == null && hasNoEntryOfItsOwn()) return;
+        throw InvalidRequestException.malformed(
+                "cluster",
+                "already founded: %s holds its history. A cluster is founded only once, and an empty node rejoins it by itself."
+                        .formatted(context.id()));
+    }
+
+    private boolean hasNoEntryOfItsOwn() {
+        return log.lastIndex() == 0 || (restored && log.termAt(log.lastIndex()) == RestoreMark.TERM);
+    }
+
+    private String startingPoint() {
+        if (log.lastIndex() == 0) return "an empty folder";
+        return "%d events with hash %s"
+                .formatted(log.head().position(), log.head().hash());
+    }
+
+    private Map<String, String> voters() {
+        return context.options().voters();
+    }
+}

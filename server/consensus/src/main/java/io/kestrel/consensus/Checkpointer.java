@@ -1,0 +1,55 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.log.SegmentLog;
+
+/** Writes checkpoints, and confirms this process once it has earned it. */
+final class Checkpointer {
+    private final VoterContext context;
+    private final DataFolder folder;
+    private final SegmentLog log;
+    private final BackgroundTask files;
+    private volatile long checkpointedIndex;
+    private long nextCheckpointNanos;
+
+    Checkpointer(VoterContext context, DataFolder folder, SegmentLog log, BackgroundTask files) {
+        this.context = context;
+        this.folder = folder;
+        this.log = log;
+        this.files = files;
+        checkpointedIndex = folder.bootCheckpoint().index();
+    }
+
+    /** For the ticker's thread. */
+    void tick(Raft raft) {
+        long now = context.clock().nanos();
+        if (context.self().rejoin().isDueConfirmation(raft.durableIndex())) {
+            files.start(this::confirm);
+        } else if (!context.format().isSaved()) {
+            files.start(context.format()::save);
+        } else if (now >= nextCheckpointNanos && raft.durableIndex() > checkpointedIndex) {
+            nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
+            checkpoint(raft);
+        }
+    }
+
+    void checkpoint(Raft raft) {
+        files.start(() -> {
+            Checkpoint checkpoint = raft.checkpoint();
+            if (checkpoint.index() <= checkpointedIndex) return;
+            context.format().save();
+            folder.saveCheckpoint(checkpoint);
+            checkpointedIndex = checkpoint.index();
+        });
+    }
+
+    /** The marks go first. An operator who sees this node ready may harm the next, and must not then find two marked. */
+    private void confirm() {
+        log.forgetLoss();
+        folder.setLostData(false);
+        context.self().raiseTo(Standing.CONFIRMED);
+    }
+}

@@ -1,0 +1,93 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.raft.RaftReply;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.log.SegmentLog;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** This process's standing and the state of its disk. */
+final class LocalVoterState {
+    private final SegmentLog log;
+    private final long stallLimitNanos;
+    private final Rejoin<RaftReply> rejoin;
+    private volatile LongSupplier hinderedByDamageNanos = () -> 0;
+    private volatile boolean wellPlaced;
+    private volatile @Nullable String heir;
+    private volatile boolean stopped;
+
+    LocalVoterState(SegmentLog log, Duration diskStallLimit, Rejoin<RaftReply> rejoin) {
+        this.log = log;
+        stallLimitNanos = diskStallLimit.toNanos();
+        this.rejoin = rejoin;
+    }
+
+    Rejoin<RaftReply> rejoin() {
+        return rejoin;
+    }
+
+    Incarnation incarnation() {
+        return rejoin.incarnation();
+    }
+
+    Standing standing() {
+        return rejoin.standing();
+    }
+
+    void raiseTo(Standing standing) {
+        rejoin.raiseTo(standing);
+    }
+
+    void watchDamage(LongSupplier hinderedNanos) {
+        hinderedByDamageNanos = hinderedNanos;
+    }
+
+    Health health() {
+        if (log.pendingWriteNanos() > stallLimitNanos) return Health.STALLED;
+        return log.hasRoom() && !isHinderedByDamage() ? Health.FIT : Health.IMPAIRED;
+    }
+
+    /** For an operator. Null while the disk is fit. */
+    @Nullable
+    String diskTrouble() {
+        if (!log.hasRoom()) return "this node's disk is full. Free some space; the node then recovers by itself.";
+        if (health() == Health.STALLED) return "a write to this node's disk has not returned. Check the device.";
+        return isHinderedByDamage()
+                ? "part of this node's log is damaged, and no peer has yet supplied a good copy."
+                : null;
+    }
+
+    private boolean isHinderedByDamage() {
+        return hinderedByDamageNanos.getAsLong() > stallLimitNanos;
+    }
+
+    /** See {@link Promptness#isWellPlaced}. */
+    boolean isWellPlaced() {
+        return wellPlaced;
+    }
+
+    void setWellPlaced(boolean wellPlaced) {
+        this.wellPlaced = wellPlaced;
+    }
+
+    /** The voter that this node is handing over to. */
+    @Nullable
+    String heir() {
+        return heir;
+    }
+
+    void setHeir(@Nullable String heir) {
+        this.heir = heir;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.model.Member;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Tells an operator what a node that has no leader is waiting for. */
+final class NotReadyMessages {
+    private NotReadyMessages() {}
+
+    /** A peer that follows a leader, and is at least as far on, does not count this node as a voter. */
+    static boolean showsRemoval(Report own, Collection<Report> peers) {
+        return peers.stream()
+                .anyMatch(peer -> peer.standing() == Standing.CONFIRMED
+                        && !peer.leader().isEmpty()
+                        && peer.lastEntry().compareTo(own.lastEntry()) >= 0
+                        && !peer.voters().contains(own.id()));
+    }
+
+    static String notAVoter(Member self) {
+        return "%s is not a voter: it was removed, or has not been added yet. Stop it, or add it with `kestrel member add %s %s`."
+                .formatted(self.id(), self.id(), self.peerAddress());
+    }
+
+    static String unfounded(Collection<String> voters, String self, Map<String, Report> peers) {
+        return "this node's folder is empty, and it has met no node that has a history. "
+                + unreachable(voters, self, peers)
+                + "If the cluster is new, start every voter and run `kestrel init --connect NODE`.";
+    }
+
+    static String restored(Collection<String> voters, String self, Map<String, Report> peers) {
+        if (peers.values().stream().anyMatch(peer -> peer.history() != null)) {
+            return "this node holds a restored backup, which never joins a cluster that exists. "
+                    + "Restore on every voter to found a new one, or empty this folder to catch up with the others.";
+        }
+        return "this node holds a restored backup. " + unreachable(voters, self, peers)
+                + "When every voter is running on the same backup, run `kestrel init --connect NODE`.";
+    }
+
+    private static String unreachable(Collection<String> voters, String self, Map<String, Report> peers) {
+        List<String> silent = voters.stream()
+                .filter(voter -> !voter.equals(self) && !peers.containsKey(voter))
+                .toList();
+        return silent.isEmpty() ? "" : "It cannot reach " + String.join(", ", silent) + ". ";
+    }
+
+    static String leaderless(Report own, Map<String, Report> peers, Voters voters, Quorum quorum) {
+        Map<String, Report> reports = new TreeMap<>(peers);
+        reports.put(own.id(), own);
+        for (Report peer : peers.values()) {
+            if (!peer.leader().isEmpty())
+                return "word from the leader: %s follows %s, but this node does not hear from it."
+                        .formatted(peer.id(), peer.leader());
+        }
+        Function<String, @Nullable Standing> able = voter -> {
+            Report report = reports.get(voter);
+            return report == null || report.health() == Health.STALLED ? null : report.standing();
+        };
+        if (quorum.reached(voters, able)) return "an election.";
+        List<String> away = those(voters, voter -> able.apply(voter) == null);
+        List<String> lost = those(voters, voter -> able.apply(voter) == Standing.LOST_DATA);
+        List<String> restarted = those(voters, voter -> able.apply(voter) == Standing.UNCONFIRMED);
+        int size = voters.all().size();
+        if (2 * lost.size() >= size) {
+            return ("%s of %d voters lost data (%s), so acknowledged events may be gone and the cluster has stopped. Bring back "
+                            + "their disks or restore a backup. To go on with what is left, and accept any loss, see "
+                            + "docs/membership.md and `kestrel member vouch --connect NODE`.")
+                    .formatted(lost.size(), size, String.join(", ", lost));
+        }
+        String waiting = away.isEmpty()
+                ? "more trusted voters."
+                : "%s, which cannot be reached or cannot write.".formatted(String.join(", ", away));
+        if (2 * away.size() >= size) return "a majority of the voters. It is waiting for " + waiting;
+        return waiting
+                + (lost.isEmpty()
+                        ? ""
+                        : " %s lost data, and will count again after catching up.".formatted(String.join(", ", lost)))
+                + (restarted.isEmpty()
+                        ? ""
+                        : " %s restarted, and an old copy of a disk would look the same."
+                                .formatted(String.join(", ", restarted)))
+                + " If a missing machine is gone for good, and a restarted node's disk is certainly its latest, run"
+                + " `kestrel member vouch --connect NODE` on that node.";
+    }
+
+    static String riskOfVouching(Report own, long position, Map<String, Report> peers, Voters voters) {
+        List<String> others = those(voters, voter -> !voter.equals(own.id())).stream()
+                .map(voter -> voter + holding(own, peers.get(voter)))
+                .toList();
+        return ("%s is known to have lost data, and its log now ends at position %d (entry %d). %s"
+                        + "If you vouch for it, every acknowledged event after position %d can be lost for good, and its position "
+                        + "given to another. Nothing was changed. Bring back the other voters or the disk, or restore a backup. "
+                        + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
+                .formatted(
+                        own.id(),
+                        position,
+                        own.lastEntry().index(),
+                        others.isEmpty() ? "No other voter has a copy. " : String.join("; ", others) + ". ",
+                        position);
+    }
+
+    private static String holding(Report own, @Nullable Report peer) {
+        if (peer == null) return " has not answered lately, and may hold more";
+        long more = peer.lastEntry().index() - own.lastEntry().index();
+        return more > 0 ? " holds %d entries more".formatted(more) : " holds no more";
+    }
+
+    private static List<String> those(Voters voters, Predicate<String> test) {
+        return voters.all().stream().filter(test).toList();
+    }
+}

@@ -1,0 +1,59 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.model.Member;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds what keeps a voter from serving. {@link NotReadyMessages} has the words for each case. */
+record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker) {
+    private static final Logger LOG = LoggerFactory.getLogger(NotReadyReason.class);
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
+
+    /** Null if nothing does. */
+    @Nullable
+    String describe() {
+        Voters voters = voter.voters();
+        if (voter.leader() == null && context.network().whyTooOld() instanceof String tooOld)
+            return "a newer release. " + tooOld;
+        if (voter.history() == null) {
+            return ticker.bootstrap().isRestored()
+                    ? NotReadyMessages.restored(voters.all(), context.id(), ticker.peers())
+                    : NotReadyMessages.unfounded(voters.all(), context.id(), ticker.peers());
+        }
+        if (ticker.raft() == null)
+            return Objects.requireNonNullElse(ticker.trouble(), "the end of the log to be read.");
+        String diskTrouble = context.self().diskTrouble();
+        if (diskTrouble != null) return diskTrouble;
+        boolean caughtUp = context.self().standing() == Standing.CONFIRMED;
+        if (ticker.isRemoved() || (caughtUp && !voter.isVoter()))
+            return NotReadyMessages.notAVoter(context.network().self());
+        Member leader = voter.leader();
+        if (leader == null)
+            return NotReadyMessages.leaderless(ticker.report(), ticker.peers(), voters, context.quorum());
+        if (caughtUp) return null;
+        if (leader.id().equals(context.id())) return "this node to apply its own log. It does so by itself.";
+        return "this node to catch up with " + leader.id() + ". It does so by itself.";
+    }
+
+    /** Blocks until the node stops, and logs each hindrance that is there at two looks in a row. */
+    void logThoseThatLast() {
+        String before = null;
+        String logged = null;
+        while (!context.self().isStopped()) {
+            String now = describe();
+            if (now != null && now.equals(before) && !now.equals(logged)) {
+                LOG.warn("{} is waiting: {}", context.id(), now);
+                logged = now;
+            }
+            if (now == null) logged = null;
+            before = now;
+            LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.AddressBook;
+import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.consensus.rejoin.Quorum;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** What the parts of a voter share. {@code pool} runs whatever may wait for a disk or for Raft's lock. */
+record VoterContext(
+        String id,
+        ConsensusOptions options,
+        Quorum quorum,
+        PeerNetwork network,
+        AddressBook addresses,
+        AgreedFormat format,
+        LocalVoterState self,
+        PauseAwareClock clock,
+        LeaderWatch watch,
+        Executor pool) {
+    /** For the pool's threads only. */
+    boolean await(Duration limit, BooleanSupplier condition) {
+        long start = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (self.isStopped() || System.nanoTime() - start > limit.toNanos()) return false;
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+        }
+        return true;
+    }
+}

@@ -1,0 +1,114 @@
+package io.kestrel.consensus.peer;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that this node made, and the calls that wait on it. It is never reused after it fails. */
+final class OutboundConnection {
+    /** Calls fail at once for this long after a failure, so that a dead peer does not cost a thread a call. */
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private record Call(CompletableFuture<byte[]> answer, long deadlineNanos) {}
+
+    private final String address;
+    private final Socket socket;
+    private final Link link;
+    private final Map<Long, Call> calls = new ConcurrentHashMap<>();
+    private final AtomicLong lastCall = new AtomicLong();
+    private volatile long usedNanos = System.nanoTime();
+    private volatile long failedNanos;
+    private volatile @Nullable String failure;
+
+    OutboundConnection(String address, PeerOptions options) throws IOException {
+        this.address = address;
+        socket = options.sockets().newSocket();
+        link = new Link(socket, options);
+    }
+
+    /** @param vetting says why the peer is not acceptable, or returns null */
+    void run(InetAddress from, Hello own, Function<Hello, @Nullable String> vetting) {
+        try {
+            // Our end may be given the port of a node on this machine that is down. It must be able to take it back.
+            socket.setReuseAddress(true);
+            if (!from.isAnyLocalAddress()) socket.bind(new InetSocketAddress(from, 0));
+            socket.connect(Sockets.resolve(address));
+            String objection = vetting.apply(link.exchange(own, true));
+            if (objection != null) throw new ProtocolException(objection);
+            link.run(this::receive);
+        } catch (IOException | RuntimeException e) {
+            close(String.valueOf(e.getMessage()));
+        }
+    }
+
+    CompletableFuture<byte[]> call(int service, byte[] request, Duration timeout) {
+        long id = lastCall.incrementAndGet();
+        long now = System.nanoTime();
+        usedNanos = now;
+        Call call = new Call(new CompletableFuture<>(), now + timeout.toNanos());
+        calls.put(id, call);
+        if (!link.outbox.offer(new Frame(Frame.Type.REQUEST, service, id, request))) {
+            fail(id, Objects.requireNonNullElse(failure, "the connection is closing or has too much waiting"), false);
+        }
+        return call.answer;
+    }
+
+    private void receive(Frame frame) throws IOException {
+        switch (frame.type()) {
+            case REPLY -> {
+                Call call = calls.remove(frame.call());
+                if (call != null) call.answer.complete(frame.payload());
+            }
+            case REFUSED, FAILED ->
+                fail(
+                        frame.call(),
+                        new String(frame.payload(), StandardCharsets.UTF_8),
+                        frame.type() == Frame.Type.FAILED);
+            case HELLO, PING, REQUEST, PACKED -> throw new ProtocolException("unexpected " + frame.type());
+        }
+    }
+
+    void tick(long nowNanos) {
+        link.tick();
+        calls.forEach((id, call) -> {
+            if (nowNanos - call.deadlineNanos > 0) abandon(id, "no answer in time");
+        });
+    }
+
+    boolean isSpent() {
+        return failure != null && System.nanoTime() - failedNanos > RETRY_NANOS;
+    }
+
+    boolean unusedFor(Duration time) {
+        return calls.isEmpty() && System.nanoTime() - usedNanos > time.toNanos();
+    }
+
+    void close(String reason) {
+        failedNanos = System.nanoTime();
+        failure = reason;
+        link.close();
+        calls.keySet().forEach(id -> abandon(id, reason));
+    }
+
+    private void abandon(long id, String reason) {
+        fail(id, reason, !link.outbox.withdraw(id));
+    }
+
+    private void fail(long id, String reason, boolean mayHaveArrived) {
+        Call call = calls.remove(id);
+        if (call != null)
+            call.answer.completeExceptionally(new PeerCallException(address + ": " + reason, mayHaveArrived));
+    }
+}

@@ -1,0 +1,26 @@
+package io.kestrel.consensus.raft;
+
+import io.kestrel.log.batch.Batch;
+import org.jspecify.annotations.Nullable;
+
+/** Hears what was committed. Calls come in order from one thread; one that throws is fatal to the node. */
+public interface CommitListener {
+    /**
+     * Indexes only rise, and skip only entries that hold no batch. The local disk may not have this entry yet: see {@link
+     * Consensus#durableIndex()}.
+     *
+     * @param batch null for an entry that holds none
+     */
+    void onApply(long index, long term, byte @Nullable [] batch);
+
+    /** The same, for a batch whose hash has been checked already. */
+    default void onApplyChecked(long index, long term, Batch batch) {
+        onApply(index, term, batch.bytes());
+    }
+
+    /** This node leads {@code term}, and everything from earlier terms has been applied. It may not be confirmed yet. After a failed handover it comes again for the same term, with earlier proposals perhaps still in flight. */
+    void onLeaderStart(long term);
+
+    /** Follows each {@link #onLeaderStart}, before the next. */
+    void onLeaderStop();
+}

@@ -1,0 +1,18 @@
+package io.kestrel.consensus.raft;
+
+/** The peer services of consensus. */
+public final class ConsensusServices {
+    /** Never served. Calling it makes a connection, and so an exchange of introductions. */
+    public static final int NOTHING = 0;
+
+    public static final int BOOTSTRAP = 1;
+    public static final int PEER_STATUS = 2;
+    public static final int MEMBERSHIP = 3;
+    public static final int HEARTBEAT = 4;
+    public static final int ENTRIES = 8;
+    public static final int RAFT_HEARTBEAT = 9;
+    public static final int VOTE = 10;
+    public static final int TIMEOUT_NOW = 11;
+
+    private ConsensusServices() {}
+}

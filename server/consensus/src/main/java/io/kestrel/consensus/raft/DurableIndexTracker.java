@@ -1,0 +1,66 @@
+package io.kestrel.consensus.raft;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.read.DamagedLogException;
+
+/**
+ * Finds the last entry that is both applied and on this disk. Either can be ahead: a leader applies what its followers
+ * have synced, and a follower may apply from memory while its disk still holds a stale entry of the same index.
+ */
+final class DurableIndexTracker {
+    private final SegmentLog log;
+    private LogPoint applied;
+    private LogPoint synced = new LogPoint(0, 0);
+    private volatile LogPoint durable;
+
+    DurableIndexTracker(SegmentLog log, LogPoint checkpoint) {
+        this.log = log;
+        applied = checkpoint;
+        durable = checkpoint;
+    }
+
+    LogPoint durable() {
+        return durable;
+    }
+
+    synchronized LogPoint applied() {
+        return applied;
+    }
+
+    synchronized void onApplied(long index, long term) {
+        applied = new LogPoint(index, term);
+        advance();
+    }
+
+    /** Comes after an append, but before a truncation. */
+    synchronized void onDiskEndsAt(LogPoint last) {
+        check(
+                last.index() >= durable.index(),
+                "cutting the log to %d would drop commits through %d",
+                last.index(),
+                durable.index());
+        synced = last;
+        advance();
+    }
+
+    private void advance() {
+        // Two entries of one term come from one leader's log, so the logs that hold them agree up to the earlier.
+        if (synced.term() == applied.term()) {
+            LogPoint both = synced.index() < applied.index() ? synced : applied;
+            if (both.index() > durable.index()) durable = both;
+        } else if (synced.index() >= applied.index() && diskHolds(applied)) {
+            durable = applied;
+        }
+    }
+
+    private boolean diskHolds(LogPoint point) {
+        try {
+            return log.termAt(point.index()) == point.term();
+        } catch (DamagedLogException e) {
+            return false;
+        }
+    }
+}

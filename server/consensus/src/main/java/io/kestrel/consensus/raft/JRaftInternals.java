@@ -1,0 +1,99 @@
+package io.kestrel.consensus.raft;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.SegmentList;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.util.function.BooleanSupplier;
+
+/**
+ * JRaft's node, with the private parts that we need. Its public getters all take the node's lock, which a stalled disk can
+ * hold for ever. This is why its version is pinned: a change to these names fails at once, in every test.
+ */
+final class JRaftInternals extends NodeImpl {
+    private static final VarHandle LOG_MANAGER = field(NodeImpl.class, "logManager", LogManager.class);
+    private static final VarHandle BALLOT_BOX = field(NodeImpl.class, "ballotBox", BallotBox.class);
+    private static final VarHandle FSM_CALLER = field(NodeImpl.class, "fsmCaller", FSMCaller.class);
+    private static final VarHandle REPLICATORS = field(NodeImpl.class, "replicatorGroup", ReplicatorGroup.class);
+    private static final VarHandle IN_MEMORY = field(LogManagerImpl.class, "logsInMemory", SegmentList.class);
+    private static final MethodHandle STEP_DOWN = stepDownMethod();
+
+    JRaftInternals(String group, PeerId self) {
+        super(group, self);
+        NodeManager.getInstance().addAddress(self.getEndpoint());
+    }
+
+    LogManager logManager() {
+        return (LogManager) LOG_MANAGER.get((NodeImpl) this);
+    }
+
+    BallotBox ballotBox() {
+        return (BallotBox) BALLOT_BOX.get((NodeImpl) this);
+    }
+
+    FSMCaller fsmCaller() {
+        return (FSMCaller) FSM_CALLER.get((NodeImpl) this);
+    }
+
+    /** The size of the entries that are not yet both synced and applied. */
+    long bytesInMemory() {
+        return ((SegmentList<?>) IN_MEMORY.get((LogManagerImpl) logManager())).estimatedBytes();
+    }
+
+    /** Runs {@code action} under the node's lock, if {@code condition} holds there. */
+    boolean lockedIf(BooleanSupplier condition, Runnable action) {
+        writeLock.lock();
+        try {
+            if (!condition.getAsBoolean()) return false;
+            action.run();
+            return true;
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /** Needs the lock. */
+    ReplicatorGroup replicators() {
+        return (ReplicatorGroup) REPLICATORS.get((NodeImpl) this);
+    }
+
+    /** Needs the lock. */
+    void becomeFollower(long term, String reason) {
+        try {
+            STEP_DOWN.invokeExact((NodeImpl) this, term, false, new Status(RaftError.ERAFTTIMEDOUT, "%s", reason));
+        } catch (Throwable e) {
+            throw new IllegalStateException("Raft could not step down", e);
+        }
+    }
+
+    private static VarHandle field(Class<?> owner, String name, Class<?> type) {
+        try {
+            return MethodHandles.privateLookupIn(owner, MethodHandles.lookup()).findVarHandle(owner, name, type);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this is not the JRaft that Kestrel was built for", e);
+        }
+    }
+
+    private static MethodHandle stepDownMethod() {
+        try {
+            return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
+                    .findVirtual(
+                            NodeImpl.class,
+                            "stepDown",
+                            MethodType.methodType(void.class, long.class, boolean.class, Status.class));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this is not the JRaft that Kestrel was built for", e);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.kestrel.consensus.raft;
+
+/** What Raft needs from the node around it. No method may block. */
+public interface RaftHost {
+    AgreedFormat format();
+
+    /** Whether the disk can be expected to take a vote. */
+    boolean canVote();
+
+    /** Entries or a heartbeat have come from this leader. */
+    void onLeaderSeen(String leader, long term);
+
+    /** This node has been asked for its vote, has cast one or is standing. */
+    void onElection();
+
+    void onApplied(long index);
+
+    void onFatal(Throwable failure);
+}

@@ -1,0 +1,109 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Identity.Stage;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.StartupException;
+import io.kestrel.model.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BootstrapTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void emptyNodesWaitForInitAndInitWaitsForEveryVoter() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            TestNode first = cluster.nodes.get(0).start();
+            TestNode second = cluster.nodes.get(1).start();
+
+            assertThatThrownBy(() -> Eventually.result(second.consensus().found()))
+                    .hasCauseInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("n3");
+            first.kill();
+            first.start();
+            cluster.nodes.get(2).start();
+            cluster.assertNobodyIsConfirmed(cluster.nodes);
+            assertThat(first.waitingFor()).contains("kestrel init");
+
+            UUID history = Eventually.result(second.consensus().found());
+            cluster.awaitAllConfirmed();
+            assertThat(cluster.nodes)
+                    .allMatch(node -> history.equals(node.consensus().history()));
+            assertThatThrownBy(() -> Eventually.result(first.consensus().found()))
+                    .hasCauseInstanceOf(InvalidRequestException.class);
+        }
+    }
+
+    @Test
+    void aBootstrapInterruptedAfterItsFirstVoterTookItUpFinishesByItself() throws IOException {
+        try (var cluster = new TestCluster(directory, 3)) {
+            UUID history = UUID.randomUUID();
+            Map<String, String> founders = cluster.options(directory).voters();
+            for (TestNode node : cluster.nodes) {
+                Stage stage = node.id.equals("n1") ? Stage.FOUNDER : Stage.PLEDGED;
+                DataFolder.inspect(Files.createDirectories(node.directory), "test", node.id)
+                        .saveIdentity(new Identity("test", node.id, stage, history, founders, false));
+            }
+
+            cluster.nodes.forEach(TestNode::start);
+
+            cluster.awaitAllConfirmed();
+            assertThat(cluster.nodes)
+                    .allMatch(node -> history.equals(node.consensus().history()));
+        }
+    }
+
+    @Test
+    void initOnEveryNodeAtOnceFoundsOneHistory() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.nodes.forEach(TestNode::start);
+
+            cluster.nodes.forEach(node -> node.consensus().found());
+
+            cluster.awaitAllConfirmed();
+            assertThat(cluster.nodes.stream()
+                            .map(node -> node.consensus().history())
+                            .distinct())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aDiskFromAnotherClusterNodeOrHistoryIsRefused() {
+        try (var cluster = TestCluster.founded(directory.resolve("ours"), 3);
+                var namesake = TestCluster.founded(directory.resolve("theirs"), 1)) {
+            TestNode node = cluster.nodes.getFirst();
+            TestNode stranger = namesake.nodes.getFirst();
+            node.stop();
+            stranger.stop();
+
+            node.clusterName = "other";
+            assertThatThrownBy(node::start)
+                    .isInstanceOf(StartupException.class)
+                    .hasMessageContaining("of cluster test");
+            assertThatThrownBy(() -> Consensus.checkFolder(node.directory, "test", "n2"))
+                    .hasMessageContaining("belongs to node n1");
+            node.clusterName = "test";
+            node.wipe();
+            TestCluster.copy(stranger.directory, node.directory);
+            node.start();
+            assertThatThrownBy(() -> Consensus.checkFolder(cluster.options(node.directory), node.network()))
+                    .isInstanceOf(StartupException.class)
+                    .hasMessageContaining("holds history");
+            // One that was started while the others were away stops when it meets them.
+            cluster.await("it to stop", () -> !node.fatal.isEmpty());
+            assertThat(node.fatal.removeFirst()).isInstanceOf(StartupException.class);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.kestrel.gateway.access;
+
+import io.kestrel.consensus.peer.PreAuthConnections;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each new connection waits until it has sent a request with a good token. Until then it has little time and
+ * shares little memory, and when that runs out it is the strangers who leave, never those who were let in.
+ */
+@ChannelHandler.Sharable
+public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
+    /** What TLS and HTTP/2 keep for a connection that has sent nothing. */
+    public static final int CONNECTION_BYTES = 64 << 10;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final int MOST_BYTES = 1 << 20;
+    private static final int LEAST_ROOM = 512;
+
+    private final int mostConnections;
+    private final PreAuthConnections<Visitor> strangers;
+    private final Map<Ends, Visitor> waiting = new ConcurrentHashMap<>();
+    private final AtomicInteger admitted = new AtomicInteger();
+
+    /** gRPC does not show a call's channel, so a connection is known by its two ends. */
+    private record Ends(
+            @Nullable SocketAddress local, @Nullable SocketAddress remote) {}
+
+    public PreAuthLimiter(int mostConnections, long bytes) {
+        this.mostConnections = mostConnections;
+        long room = Math.min(Math.max(LEAST_ROOM, bytes / CONNECTION_BYTES), mostConnections);
+        this.strangers = new PreAuthConnections<>(room * CONNECTION_BYTES, Visitor::dismiss);
+    }
+
+    /** The connection has sent a request that passed. Later calls do nothing. */
+    public void admit(@Nullable SocketAddress local, @Nullable SocketAddress remote) {
+        Visitor visitor = waiting.isEmpty() ? null : waiting.get(new Ends(local, remote));
+        if (visitor != null) visitor.admit();
+    }
+
+    /** On a listener's pipeline, what is read is a new connection. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+        Channel channel = (Channel) accepted;
+        if (admitted.get() >= mostConnections || !(channel.remoteAddress() instanceof InetSocketAddress remote)) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        channel.pipeline().addFirst(new Visitor(channel, remote));
+        context.fireChannelRead(channel);
+    }
+
+    /** First in its connection's pipeline until it is admitted, and used only on that connection's event loop. */
+    private final class Visitor extends ChannelInboundHandlerAdapter {
+        private final Channel channel;
+        private final InetSocketAddress remote;
+        private final Ends ends;
+        private @Nullable Future<?> deadline;
+        private long sentBytes;
+
+        Visitor(Channel channel, InetSocketAddress remote) {
+            this.channel = channel;
+            this.remote = remote;
+            this.ends = new Ends(channel.localAddress(), remote);
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            waiting.put(ends, this);
+            deadline = context.executor().schedule(this::dismiss, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            strangers.enter(this, remote.getAddress(), CONNECTION_BYTES);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            int bytes = ((ByteBuf) message).readableBytes();
+            sentBytes += bytes;
+            context.fireChannelRead(message);
+            if (context.isRemoved()) return;
+            // Refusals that it does not read pile up here.
+            long unreadBytes = channel.bytesBeforeWritable();
+            if (sentBytes + unreadBytes > MOST_BYTES) dismiss();
+            else strangers.charge(this, bytes + unreadBytes);
+        }
+
+        @Override
+        public void handlerRemoved(ChannelHandlerContext context) {
+            waiting.remove(ends, this);
+            strangers.leave(this);
+            if (deadline != null) deadline.cancel(false);
+        }
+
+        void admit() {
+            channel.pipeline().remove(this);
+            admitted.incrementAndGet();
+            channel.closeFuture().addListener(_ -> admitted.decrementAndGet());
+        }
+
+        /** From below TLS and HTTP/2, whose polite goodbyes would wait for the stranger. Any thread may call it. */
+        void dismiss() {
+            ChannelHandlerContext context = channel.pipeline().context(this);
+            if (context != null) context.close();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.kestrel.gateway.access;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One token's standing. Every call made with the token shares it, so a change reaches open streams at once. */
+public final class TokenState {
+    /** For where no token is asked for. */
+    public static final TokenState ANYONE = new TokenState("a caller with no token", Grant.ADMIN);
+
+    private volatile String holder;
+    private volatile @Nullable Grant grant;
+
+    private TokenState(String holder, Grant grant) {
+        this.holder = holder;
+        this.grant = grant;
+    }
+
+    static TokenState of(Token token) {
+        return new TokenState(holderOf(token), token.grant());
+    }
+
+    /** As the audit log names it. */
+    String holder() {
+        return holder;
+    }
+
+    /** Costs one volatile read. */
+    void require(Grant needed) {
+        Grant held = grant;
+        if (held == null) throw withdrawn();
+        if (held.compareTo(needed) >= 0) return;
+        throw new InvalidRequestException(new AppendResult.Invalid(
+                AppendResult.Invalid.Kind.FORBIDDEN,
+                "authorization",
+                "this token grants %s, and the call needs one that grants %s".formatted(held, needed)));
+    }
+
+    /** @param token null if it has been revoked */
+    void change(@Nullable Token token) {
+        if (token != null) holder = holderOf(token);
+        grant = token == null ? null : token.grant();
+    }
+
+    private static String holderOf(Token token) {
+        return "token '" + token.name() + "'";
+    }
+
+    /** Not final, since the client may hold the token's successor. If not, its next call is turned away for good. */
+    private static UnavailableException withdrawn() {
+        return new UnavailableException(
+                "this stream's token has been revoked; connect again with another", Duration.ZERO);
+    }
+}

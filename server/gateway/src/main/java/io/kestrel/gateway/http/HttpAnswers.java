@@ -1,0 +1,134 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.call.AdminRejectedException;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.FailedMember;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Missed;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import io.kestrel.model.UnavailableException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** The five answers as HTTP statuses and JSON. Every failure has an {@code error} and a {@code message}. */
+final class HttpAnswers {
+    private HttpAnswers() {}
+
+    static void send(Response response, AppendResult answer, String key) {
+        response.json(statusOf(answer, response), out -> write(out, answer, key));
+    }
+
+    /** A group has the status of its first member that did not commit, unless one may have. */
+    static void send(Response response, Group group, List<AppendResult> answers) {
+        AppendResult decisive = answers.stream()
+                .filter(Unknown.class::isInstance)
+                .findFirst()
+                .or(() -> answers.stream()
+                        .filter(answer -> !(answer instanceof Committed))
+                        .findFirst())
+                .orElse(answers.getFirst());
+        response.json(
+                statusOf(decisive, response),
+                out -> out.object(() -> out.name("results").array(() -> {
+                    for (int i = 0; i < answers.size(); i++)
+                        write(out, answers.get(i), group.members().get(i).key());
+                })));
+    }
+
+    static void sendFailure(Response response, RuntimeException failure) {
+        if (failure instanceof AdminRejectedException) {
+            sendError(response, HttpResponseStatus.CONFLICT, "declined", String.valueOf(failure.getMessage()));
+            return;
+        }
+        RuntimeException reason = AdmissionControl.explain(failure);
+        send(
+                response,
+                reason instanceof InvalidRequestException invalid
+                        ? invalid.answer()
+                        : ((UnavailableException) reason).asRefusal(),
+                "");
+    }
+
+    static void sendError(Response response, HttpResponseStatus status, String error, String message) {
+        response.json(status, out -> out.object(() -> out.field("error", error).field("message", message)));
+    }
+
+    private static HttpResponseStatus statusOf(AppendResult answer, Response response) {
+        return switch (answer) {
+            case Committed _ -> HttpResponseStatus.OK;
+            case Conflict _ -> HttpResponseStatus.CONFLICT;
+            case Unknown _ -> HttpResponseStatus.GATEWAY_TIMEOUT;
+            case Refused refused -> {
+                response.header(
+                        "Retry-After",
+                        Math.max(1, Math.ceilDiv(refused.retryAfter().toMillis(), 1000)));
+                yield HttpResponseStatus.SERVICE_UNAVAILABLE;
+            }
+            case Invalid invalid ->
+                switch (invalid.kind()) {
+                    case MALFORMED -> HttpResponseStatus.BAD_REQUEST;
+                    case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+                    case UNAUTHENTICATED -> {
+                        response.header("WWW-Authenticate", "Bearer");
+                        yield HttpResponseStatus.UNAUTHORIZED;
+                    }
+                    case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+                    case KEY_REUSED, BEYOND_HEAD, OTHER_HISTORY -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+                };
+        };
+    }
+
+    private static void write(JsonOut out, AppendResult answer, String key) {
+        out.object(() -> {
+            switch (answer) {
+                case Committed(Position first, Position last, boolean duplicate) ->
+                    out.field("first", first).field("last", last).field("duplicate", duplicate);
+                case Conflict conflict -> conflict(out, conflict);
+                case Refused(String reason, Duration retryAfter) ->
+                    out.field("error", "refused")
+                            .field("message", reason)
+                            .field("retryAfterMillis", retryAfter.toMillis());
+                case Unknown(String reason) ->
+                    out.field("error", "unknown").field("message", reason).field("key", key);
+                case Invalid(Invalid.Kind kind, String field, String message) ->
+                    out.field("error", "invalid")
+                            .field("kind", kind.name().toLowerCase(Locale.ROOT))
+                            .field("field", field)
+                            .field("message", field + " " + message);
+            }
+        });
+    }
+
+    private static void conflict(JsonOut out, Conflict conflict) {
+        out.field("error", "conflict");
+        switch (conflict.cause()) {
+            case BrokenClause(int clause, Position position) ->
+                out.field(
+                                "message",
+                                "the event at position %s breaks clause %d; read and decide again"
+                                        .formatted(position, clause))
+                        .field("clause", clause)
+                        .field("position", position);
+            case FailedMember(int member) ->
+                out.field("message", "member %d did not newly commit, and this one assumed it".formatted(member))
+                        .field("member", member);
+        }
+        Missed missed = conflict.missed();
+        if (missed == null) return;
+        out.name("missed")
+                .object(() -> out.name("events")
+                        .array(() -> missed.events().forEach(out::event))
+                        .field("head", missed.head())
+                        .field("truncated", missed.truncated()));
+    }
+}

@@ -1,0 +1,205 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.access.AccessControl;
+import io.kestrel.gateway.access.Permit;
+import io.kestrel.gateway.access.TokenState;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.Client;
+import io.kestrel.gateway.call.Transport;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One HTTP connection, on its event loop. It serves a request at a time, and reads no further while another waits. */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final long MOST_DISCARDED_BYTES = 8L * Upload.LARGEST_BODY_BYTES;
+    private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+    private final Channel channel;
+    private final AccessControl accessControl;
+    private final AdmissionControl admission;
+    private final Router router;
+    private final Client client;
+    private final HeadMeter headMeter;
+    private final Queue<Upload> waiting = new ArrayDeque<>();
+
+    private @Nullable Upload arriving;
+    /** The request after which the connection closes, because what follows it cannot be read. */
+    private @Nullable Upload last;
+
+    private @Nullable Call call;
+    private boolean answering;
+    private boolean admitted;
+
+    HttpConnection(Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
+        this.channel = channel;
+        this.admission = admission;
+        this.router = router;
+        this.accessControl = accessControl;
+        this.client = admission.newClient();
+        this.headMeter = new HeadMeter(client.arriving());
+    }
+
+    HeadMeter headMeter() {
+        return headMeter;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) throws IOException {
+        headMeter.decoded();
+        if (last != null) return;
+        if (part instanceof HttpRequest head) arriving = receive(head);
+        Upload upload = arriving;
+        if (upload == null) return;
+        if (part.decoderResult().isFailure()) {
+            upload.reject(InvalidRequestException.malformed(
+                    "request",
+                    "is not valid HTTP/1.1, or its URL or headers are too long. gRPC is on the node's other port"));
+            last = upload;
+        } else if (part instanceof HttpRequest head && HttpUtil.is100ContinueExpected(head)) {
+            if (upload.isRejected()) last = upload;
+            else if (!answering)
+                context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        } else if (part instanceof HttpContent content) {
+            upload.add(content.content());
+            if (upload.receivedBytes() > MOST_DISCARDED_BYTES) last = upload;
+        }
+        if (last != null || part instanceof LastHttpContent) {
+            arriving = null;
+            waiting.add(upload);
+            serveNext(false);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (call != null) call.wake();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (call != null) call.end();
+        if (arriving != null) arriving.release();
+        waiting.forEach(Upload::release);
+        waiting.clear();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && !answering) context.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+        context.close();
+    }
+
+    /** The token is checked before the body arrives, so that a stranger's body is never kept. */
+    private Upload receive(HttpRequest head) {
+        var upload = new Upload(head, client.arriving());
+        try {
+            accessControl.sites().check(head);
+            upload.identifiedAs(accessControl.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+            if (!admitted) accessControl.preAuthLimiter().admit(channel.localAddress(), channel.remoteAddress());
+            admitted = true;
+        } catch (InvalidRequestException denial) {
+            if (router.needsNoToken(head)) {
+                upload.identifiedAs(TokenState.ANYONE);
+            } else {
+                accessControl
+                        .audit()
+                        .denied(null, nameOf(head), channel.remoteAddress(), String.valueOf(denial.getMessage()));
+                upload.reject(denial);
+            }
+        }
+        return upload;
+    }
+
+    /** Without the parameters, among which a careless client may have put its secret. */
+    private static String nameOf(HttpRequest head) {
+        int parameters = head.uri().indexOf('?');
+        return head.method() + " " + (parameters < 0 ? head.uri() : head.uri().substring(0, parameters));
+    }
+
+    /** @param pipelined whether it waited for an earlier request of its own connection, and not for the loop */
+    private void serveNext(boolean pipelined) {
+        Upload next = answering ? null : waiting.poll();
+        channel.config().setAutoRead(waiting.isEmpty());
+        if (next == null) return;
+        answering = true;
+        // An HTTP/1.0 client knows no chunks, so only the close can end a long answer.
+        boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
+        boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
+        var response = new Response(channel, modern, written -> written.addListener(_ -> onAnswered(keepOpen)));
+        if (!keepOpen) response.header("Connection", "close");
+        // An operator needs the status most when the node is overloaded, and a supervisor would restart it for a failed
+        // probe.
+        boolean spared = next.head().uri().startsWith(AdminRoutes.STATUS)
+                || ProbeRoutes.isProbe(next.head().uri());
+        Duration waited = spared ? Duration.ZERO : Transport.sinceArrival(channel);
+        if (!spared && !pipelined && LoadShedder.sheds(waited)) {
+            next.release();
+            admission.countShed();
+            response.refuse(LoadShedder.REFUSAL);
+            return;
+        }
+        try {
+            Request request = next.finish();
+            Permit permit = new Permit(
+                            next.pass(),
+                            router.grantNeededFor(request),
+                            nameOf(next.head()),
+                            channel.remoteAddress(),
+                            accessControl.audit())
+                    .require();
+            Call started = new Call(admission, client, permit, timeLeft(request, waited), channel::isWritable);
+            if (!request.path().equals(AdminRoutes.STATUS) && !ProbeRoutes.isProbe(request.path()))
+                started.admit(request.bodyBytes());
+            call = started;
+            router.dispatch(request, permit, started, response);
+        } catch (InvalidRequestException | UnavailableException e) {
+            HttpAnswers.sendFailure(response, e);
+        }
+    }
+
+    /** A busy loop's queue is in its sockets. Time spent there counts, and what is overdue is not even parsed. */
+    private static Duration timeLeft(Request request, Duration waited) {
+        Duration left = request.timeout().minus(waited);
+        if (left.isPositive()) return left;
+        throw new UnavailableException("the deadline passed before this node could read the request", RETRY_AFTER);
+    }
+
+    private void onAnswered(boolean keepOpen) {
+        if (call != null) call.end();
+        call = null;
+        if (!keepOpen) {
+            channel.close();
+            return;
+        }
+        answering = false;
+        // Not inline: a long run of pipelined requests that are all turned away would recurse.
+        if (!waiting.isEmpty()) channel.eventLoop().execute(() -> serveNext(true));
+    }
+}

@@ -1,0 +1,83 @@
+package io.kestrel.gateway.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** With time standing still, so that nobody is cut off merely for being slow. */
+class PreAuthLimiterTest {
+    private static final int ROOM = 4;
+    private static final InetSocketAddress DOOR = new InetSocketAddress("127.0.0.1", 1);
+
+    private final PreAuthLimiter preAuthLimiter = new PreAuthLimiter(ROOM, 0);
+    private final EmbeddedChannel listener = new EmbeddedChannel(preAuthLimiter);
+    private int lastPort;
+
+    @Test
+    void strangersMakeRoomForEachOtherAndLeaveTheAdmittedAlone() {
+        EmbeddedChannel regular = admit(connect());
+
+        List<EmbeddedChannel> flood =
+                Stream.generate(this::connect).limit(ROOM + 2).toList();
+
+        assertThat(regular.isOpen()).isTrue();
+        assertThat(flood).map(EmbeddedChannel::isOpen).containsExactly(false, false, true, true, true, true);
+    }
+
+    @Test
+    void whatAStrangerSendsTakesRoomButWhatTheAdmittedSendDoesNot() {
+        EmbeddedChannel regular = admit(connect());
+        EmbeddedChannel first = connect();
+        EmbeddedChannel second = connect();
+
+        send(regular, 100 * PreAuthLimiter.CONNECTION_BYTES);
+        send(second, 2 * PreAuthLimiter.CONNECTION_BYTES);
+        assertThat(List.of(regular, first, second)).allMatch(EmbeddedChannel::isOpen);
+
+        send(second, 1);
+        assertThat(List.of(regular, first, second)).map(EmbeddedChannel::isOpen).containsExactly(true, false, true);
+    }
+
+    @Test
+    void aFullHouseTurnsNewcomersAwayUntilSomeoneLeaves() {
+        List<EmbeddedChannel> house =
+                Stream.generate(() -> admit(connect())).limit(ROOM).toList();
+        assertThat(connect().isOpen()).isFalse();
+
+        house.getFirst().close();
+        assertThat(connect().isOpen()).isTrue();
+    }
+
+    private EmbeddedChannel connect() {
+        var remote = new InetSocketAddress("192.0.2.1", ++lastPort);
+        var channel = new EmbeddedChannel() {
+            @Override
+            public SocketAddress localAddress() {
+                return DOOR;
+            }
+
+            @Override
+            public SocketAddress remoteAddress() {
+                return remote;
+            }
+        };
+        channel.freezeTime();
+        listener.writeInbound(channel);
+        return channel;
+    }
+
+    private EmbeddedChannel admit(EmbeddedChannel channel) {
+        preAuthLimiter.admit(DOOR, channel.remoteAddress());
+        return channel;
+    }
+
+    private static void send(EmbeddedChannel channel, int bytes) {
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[bytes]));
+    }
+}

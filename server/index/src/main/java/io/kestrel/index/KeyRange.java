@@ -1,4 +1,0 @@
-package io.kestrel.index;
-
-/** The positions of an append's first and last events. */
-public record KeyRange(long first, long last) {}

@@ -1,0 +1,88 @@
+package io.kestrel.index.api;
+
+import java.time.Duration;
+
+/**
+ * The sizes of an index. None of them is part of the file format, so each may change between runs.
+ *
+ * @param memoryBytes heap for recent events, at 100 to 200 bytes each; an eighth goes to a filter of all tags, and a third to the counts of active ones
+ * @param cacheBytes native memory for the files' blocks, filters and block indexes
+ * @param flushAge the longest that an event waits before it is written to a file
+ * @param threads how many threads may write files, and how many may compact them
+ * @param compactionBytesPerSecond the cap on compaction's writes while the node is busy; up to 32 times that while it is
+ *     quiet, or compaction is behind
+ * @param blockPostings the size of the blocks that a long posting list is cut into
+ */
+public record IndexOptions(
+        long memoryBytes,
+        long cacheBytes,
+        Duration flushAge,
+        int threads,
+        long compactionBytesPerSecond,
+        int blockPostings) {
+    private static final long MIB = 1 << 20;
+
+    /** For a node that takes hundreds of thousands of events a second. */
+    public static final IndexOptions DEFAULT =
+            new IndexOptions(384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256);
+
+    /** For a node that must fit in 200 MiB. */
+    public static final IndexOptions SMALL =
+            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256);
+
+    /** For tests: a few hundred events fill the memory and reach the files. */
+    public static final IndexOptions TINY = new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8);
+
+    public IndexOptions {
+        if (memoryBytes < 1
+                || cacheBytes < 1
+                || !flushAge.isPositive()
+                || threads < 1
+                || compactionBytesPerSecond < 1
+                || blockPostings < 1) {
+            throw new IllegalArgumentException("every index option must be positive");
+        }
+    }
+
+    public IndexOptions withMemoryBytes(long bytes) {
+        return new IndexOptions(bytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings);
+    }
+
+    public IndexOptions withCacheBytes(long bytes) {
+        return new IndexOptions(memoryBytes, bytes, flushAge, threads, compactionBytesPerSecond, blockPostings);
+    }
+
+    public IndexOptions withFlushAge(Duration age) {
+        return new IndexOptions(memoryBytes, cacheBytes, age, threads, compactionBytesPerSecond, blockPostings);
+    }
+
+    public IndexOptions withThreads(int count) {
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, count, compactionBytesPerSecond, blockPostings);
+    }
+
+    public IndexOptions withCompactionBytesPerSecond(long rate) {
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings);
+    }
+
+    public IndexOptions withBlockPostings(int count) {
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, count);
+    }
+
+    /** How many keys from the future a {@code RecentKeyFilter} lists. */
+    public int horizonKeys() {
+        return Math.clamp(memoryBytes >> 12, 64, 1 << 16);
+    }
+
+    public long stubBytes() {
+        return memoryBytes / 16 * 5;
+    }
+
+    public long termBloomFilterBytes() {
+        return Math.min(memoryBytes / 8, 128 * MIB);
+    }
+
+    /** How much is flushed at once. The cap bounds what a restart replays, however much memory there is. */
+    public long memtableBytes() {
+        return Math.min(memoryBytes / 8, 128 * MIB);
+    }
+}

@@ -1,0 +1,32 @@
+package io.kestrel.index.api;
+
+import io.kestrel.model.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index as of one position. A view is cheap, holds no resources, may be shared between threads, and gives the same
+ * answers for as long as its index is open.
+ *
+ * <p>Ranges are {@code (after, through]}, and {@code through} is clipped to {@link #head()}. Any question may throw
+ * {@link DamagedIndexException} or {@link IndexClosedException}, and under a {@code TimeLimit} also {@link
+ * OutOfTimeException}.
+ */
+public interface IndexView {
+    long head();
+
+    /** How many events in the range match. An event that matches several items counts once. */
+    long count(Query query, long after, long through);
+
+    /** The positions of the first {@code limit} matches in the range; of the last, newest first, if backwards. */
+    long[] find(Query query, long after, long through, boolean backwards, int limit);
+
+    /** Where the append with this idempotency key landed, if that is at or before {@link #head()}. */
+    @Nullable
+    KeyRange lookUp(String key);
+
+    /** Questions with {@code after} at or beyond this read no file. It moves on with time, so it is a hint for speed. */
+    long memoryStart();
+
+    /** If false, {@link #lookUp} reads no file. True says nothing about whether the key exists. */
+    boolean keyMayBeOnDisk(String key);
+}

@@ -1,0 +1,10 @@
+package io.kestrel.index.api;
+
+/** A question was still walking postings when its {@code TimeLimit} ran out. */
+public final class OutOfTimeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public OutOfTimeException() {
+        super("the question ran out of time", null, false, false);
+    }
+}

@@ -1,0 +1,175 @@
+package io.kestrel.index.encoding;
+
+import io.kestrel.index.api.DamagedIndexException;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * A stretch of one term's postings in the files, which also says how many postings of each type came before it. So
+ * counting up to any position takes one block, however long the history.
+ *
+ * <p>A term's newest block, its <em>tail</em>, is stored under the term's own name, and a flush adds to it without
+ * reading it: the stored form is such that two values joined end to end are again a block. Older blocks are sealed, and
+ * stored under the name and their last position.
+ *
+ * <pre>
+ * block   = [0, after, typeCount, (typeCode, postingsBefore)*] posting*
+ * posting = (position * 2 + 1 | distanceFromPrevious * 2), typeCode
+ * </pre>
+ */
+public final class PostingBlock implements PostingRun {
+    private static final long[] NONE = {};
+    public static final PostingBlock EMPTY = new PostingBlock(0, NONE, NONE, 0, false);
+
+    private final long after;
+    // Both hold a number above a type code: a count in the first, a position in the second.
+    private final long[] earlier;
+    private final long[] postings;
+    private final int size;
+    private final boolean sealed;
+
+    private PostingBlock(long after, long[] earlier, long[] postings, int size, boolean sealed) {
+        this.after = after;
+        this.earlier = earlier;
+        this.postings = postings;
+        this.size = size;
+        this.sealed = sealed;
+    }
+
+    public static PostingBlock decode(byte[] value, boolean sealed) {
+        var in = new Varints.Reader(value);
+        long after = 0;
+        long[] earlier = NONE;
+        if (value.length > 0 && value[0] == 0) {
+            in.next();
+            after = in.next();
+            earlier = new long[Math.clamp(in.next(), 0, TypeCodes.MAX + 1)];
+            for (int i = 0; i < earlier.length; i++) earlier[i] = in.next() | (in.next() << TypeCodes.BITS);
+        }
+        long[] postings = new long[value.length / 2];
+        int size = 0;
+        for (long previous = after; in.hasNext(); size++) {
+            long step = in.next();
+            long position = (step & 1) == 1 ? step >>> 1 : previous + (step >>> 1);
+            if (position <= previous)
+                throw new DamagedIndexException("postings are out of order at position " + position);
+            postings[size] = (position << TypeCodes.BITS) | in.next();
+            previous = position;
+        }
+        return new PostingBlock(after, earlier, postings, size, sealed);
+    }
+
+    public byte[] encode(Varints.Writer out) {
+        out.add(0).add(after).add(earlier.length);
+        for (long tally : earlier) out.add(tally & TypeCodes.MAX).add(tally >>> TypeCodes.BITS);
+        return encodeAddition(this, out);
+    }
+
+    /** The bytes that, joined to a tail, add these postings to it. */
+    public static byte[] encodeAddition(PostingRun run, Varints.Writer out) {
+        for (int i = 0; i < run.size(); i++) {
+            long position = run.position(i);
+            out.add(i == 0 ? position * 2 + 1 : (position - run.position(i - 1)) * 2)
+                    .add(run.typeCode(i));
+        }
+        return out.take();
+    }
+
+    /** Adds the run to this tail, seals all the full blocks that this makes, and returns the new tail. */
+    public PostingBlock extended(PostingRun run, int blockPostings, Consumer<PostingBlock> sealedBlocks) {
+        int total = size + run.size();
+        long[] all = Arrays.copyOf(postings, total);
+        for (int i = 0; i < run.size(); i++) all[size + i] = (run.position(i) << TypeCodes.BITS) | run.typeCode(i);
+
+        long blockAfter = after;
+        long[] before = earlier;
+        int from = 0;
+        // The tail is never left empty, so that a term's newest event takes one look-up.
+        for (; total - from > blockPostings; from += blockPostings) {
+            var block = new PostingBlock(
+                    blockAfter, before, Arrays.copyOfRange(all, from, from + blockPostings), blockPostings, true);
+            sealedBlocks.accept(block);
+            blockAfter = block.through();
+            before = block.talliesThroughEnd();
+        }
+        return new PostingBlock(blockAfter, before, Arrays.copyOfRange(all, from, total), total - from, false);
+    }
+
+    /** Seals all of this tail but its last few postings as one block, and returns the new tail. */
+    public PostingBlock keepingLast(int kept, Consumer<PostingBlock> sealedBlock) {
+        int cut = size - kept;
+        var block = new PostingBlock(after, earlier, Arrays.copyOf(postings, cut), cut, true);
+        sealedBlock.accept(block);
+        return new PostingBlock(
+                block.through(), block.talliesThroughEnd(), Arrays.copyOfRange(postings, cut, size), kept, false);
+    }
+
+    /** This tail with the run added, and with all but its last few postings kept only as counts. */
+    public PostingBlock shortened(PostingRun run, int kept) {
+        PostingBlock whole = extended(run, Integer.MAX_VALUE, _ -> {});
+        return whole.size <= kept ? whole : whole.keepingLast(kept, _ -> {});
+    }
+
+    /** This tail without its postings beyond a position. */
+    public PostingBlock cutAfter(long position) {
+        return new PostingBlock(after, earlier, postings, countThrough(position), false);
+    }
+
+    /** Nothing in this block or before it lies beyond this position. */
+    public long newest() {
+        return size == 0 ? after : position(size - 1);
+    }
+
+    private long[] talliesThroughEnd() {
+        long[] tallies = earlier.clone();
+        for (int i = 0; i < size; i++) {
+            int at = 0;
+            while (at < tallies.length && (tallies[at] & TypeCodes.MAX) != typeCode(i)) at++;
+            if (at == tallies.length) {
+                tallies = Arrays.copyOf(tallies, at + 1);
+                tallies[at] = typeCode(i);
+            }
+            tallies[at] += 1L << TypeCodes.BITS;
+        }
+        return tallies;
+    }
+
+    /** How many postings of these types the term has from the start of the log through a position in this block. */
+    public long rank(long position, TypeFilter types) {
+        long rank = 0;
+        for (long tally : earlier) {
+            if (types.accepts((int) tally & TypeCodes.MAX)) rank += tally >>> TypeCodes.BITS;
+        }
+        int end = countThrough(position);
+        if (types.acceptsAll()) return rank + end;
+        for (int code : types.codes()) {
+            for (int i = 0; i < end; i++) rank += typeCode(i) == code ? 1 : 0;
+        }
+        return rank;
+    }
+
+    @Override
+    public long after() {
+        return after;
+    }
+
+    @Override
+    public long through() {
+        return sealed ? position(size - 1) : Long.MAX_VALUE;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public long position(int index) {
+        return postings[index] >>> TypeCodes.BITS;
+    }
+
+    @Override
+    public int typeCode(int index) {
+        return (int) postings[index] & TypeCodes.MAX;
+    }
+}

@@ -1,0 +1,27 @@
+package io.kestrel.index.encoding;
+
+/** All of one name's postings in the range {@code (after, through]}, in order. */
+public interface PostingRun {
+    long after();
+
+    long through();
+
+    int size();
+
+    long position(int index);
+
+    int typeCode(int index);
+
+    /** How many postings lie at or before the position. */
+    default int countThrough(long position) {
+        int low = 0;
+        int high = size();
+        if (high == 0 || position(high - 1) <= position) return high;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (position(middle) <= position) low = middle + 1;
+            else high = middle;
+        }
+        return low;
+    }
+}

@@ -1,0 +1,41 @@
+package io.kestrel.index.encoding;
+
+/**
+ * Gives the log's first 1,023 event types a small number each, for good. Every posting carries its event's code, so
+ * "these types on this tag" is answered from the tag's list alone. Later types share {@link #UNCODED}, which keeps this
+ * table bounded; a query that names one intersects the tag's list with the type's.
+ */
+public final class TypeCodes {
+    public static final int BITS = 10;
+    public static final int MAX = (1 << BITS) - 1;
+    public static final int UNCODED = 0;
+
+    private final NameTable types = new NameTable(0, 0);
+    private volatile boolean full;
+
+    /** For the writer: the type's code, given now if there is one left. */
+    public int assign(byte[] name, int offset, int length, long hash) {
+        if (full) return types.find(name, offset, length, hash) + 1;
+        int code = types.add(name, offset, length, hash) + 1;
+        if (code == MAX) full = true;
+        return code;
+    }
+
+    public int codeOf(Name type) {
+        return types.find(type) + 1;
+    }
+
+    /** Until this is true, a type with no code has no events. */
+    public boolean isFull() {
+        return full;
+    }
+
+    /** For the writer: the highest code given so far. */
+    public int assigned() {
+        return types.size();
+    }
+
+    public byte[] name(int code) {
+        return types.name(code - 1);
+    }
+}

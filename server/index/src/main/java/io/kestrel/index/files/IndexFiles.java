@@ -1,0 +1,192 @@
+package io.kestrel.index.files;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.KeyNames;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.TailCompactionMark;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.memtable.Layers;
+import io.kestrel.index.memtable.RecentKeyFilter;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.IndexStore.Cache;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what has been flushed. What the files say about a position never changes, and they only ever reach further. So
+ * a reader needs no snapshot: it ignores what lies beyond the position it asked about.
+ */
+public final class IndexFiles {
+    /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones.
+     *
+     * @param isStub whether it comes from {@link TailCache}, so that what lies before it may not be in sealed blocks
+     */
+    public record Tail(Name term, PostingBlock block, long completeThrough, boolean isStub) {}
+
+    private static final byte[] ABSENT = {};
+
+    private final IndexStore database;
+    private final LongAdder reads = new LongAdder();
+
+    /** Lets the questions of one read, and a crowd on one tag, share a look-up. Entries are immutable, so races are harmless. */
+    private final @Nullable Tail[] recentTails;
+
+    public final TermBloomFilter termBloomFilter;
+    public final TailCache tailCache;
+
+    public IndexFiles(IndexStore database, IndexOptions options, long originPosition) {
+        this.database = database;
+        this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 15, 16, 8192))];
+        IndexCheckpoint checkpoint = checkpoint();
+        this.termBloomFilter = new TermBloomFilter(
+                options.termBloomFilterBytes(),
+                checkpoint == null ? 0 : checkpoint.head().position() - originPosition);
+        this.tailCache = new TailCache(
+                options.stubBytes(),
+                checkpoint == null ? originPosition : checkpoint.head().position());
+    }
+
+    /** Like {@link #tail}, but it may be only a stub. */
+    public Tail endOfTail(Name term, Layers layers) {
+        if (tailCache.get(term, layers.flushedThrough()) instanceof Tail stub) return stub;
+        if (!termBloomFilter.mayHold(term)) return new Tail(term, PostingBlock.EMPTY, layers.flushedThrough(), false);
+        Tail tail = tail(term, layers);
+        tailCache.offer(tail);
+        return tail;
+    }
+
+    /** A tail that reaches at least to where the layers' memory starts. */
+    public Tail tail(Name term, Layers layers) {
+
+        // Each term has two slots. The second is for long histories, which a stream of one-off terms must not push out.
+        int slot = (int) term.hash & (recentTails.length - 2);
+        for (int at = slot; at <= slot + 1; at++) {
+            Tail known = recentTails[at];
+            if (known != null && known.term().sameAs(term) && known.completeThrough() >= layers.memoryStart())
+                return known;
+        }
+        var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough(), false);
+        recentTails[tail.block().after() > 0 ? slot + 1 : slot] = tail;
+        return tail;
+    }
+
+    /** How many tails, blocks and keys have been looked up. */
+    public long reads() {
+        return reads.sum();
+    }
+
+    public PostingBlock readTail(byte[] term) {
+        reads.increment();
+        return database.get(term, value -> value == null ? PostingBlock.EMPTY : PostingBlock.decode(value, false));
+    }
+
+    /** The sealed block that covers a position, which lies before the term's tail. */
+    public PostingBlock sealedBlock(Name term, long position) {
+        reads.increment();
+        byte[] target = blockKey(term.bytes, position);
+        int prefix = target.length - Long.BYTES;
+        return database.scan(target, Cache.FILL, blocks -> {
+            byte[] key = blocks.key();
+            if (key != null && key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix)) {
+                PostingBlock block = PostingBlock.decode(blocks.value(), true);
+                if (block.size() > 0 && block.after() < position && position <= block.through()) return block;
+            }
+            throw new DamagedIndexException("the block of postings at position " + position + " is missing");
+        });
+    }
+
+    /** The length comes first, so that one term's blocks lie together even if another's name begins with its own. */
+    public static byte[] blockKey(byte[] term, long lastPosition) {
+        return ByteBuffer.allocate(1 + Integer.BYTES + term.length + Long.BYTES)
+                .put(Name.BLOCK)
+                .putInt(term.length)
+                .put(term)
+                .putLong(lastPosition)
+                .array();
+    }
+
+    public @Nullable KeyRange lookUp(Name key) {
+        reads.increment();
+        byte[] value = read(key.bytes);
+        if (value.length == 0) return null;
+        var in = new Varints.Reader(value);
+        long first = in.next();
+        return new KeyRange(first, first + in.next());
+    }
+
+    public static byte[] encode(KeyRange range, Varints.Writer out) {
+        return out.add(range.first()).add(range.last() - range.first()).take();
+    }
+
+    /** The names of the next few tags and types. */
+    List<byte[]> termsFrom(byte[] first, int limit) {
+        return database.scan(first, Cache.SPARE, terms -> {
+            List<byte[]> names = new ArrayList<>();
+            for (; names.size() < limit && terms.key() instanceof byte[] name && name[0] <= Name.TYPE; terms.next())
+                names.add(name);
+            return names;
+        });
+    }
+
+    /** Shows stored tails in order until the visitor says no. Returns the next term, or no bytes if there is none. */
+    public byte[] scanTails(byte[] first, BiPredicate<byte[], byte[]> visitor) {
+        return database.scan(first, Cache.SPARE, terms -> {
+            for (boolean wanted = true; terms.key() instanceof byte[] name && name[0] <= Name.TYPE; terms.next()) {
+                if (!wanted) return name;
+                wanted = visitor.test(name, terms.value());
+            }
+            return ABSENT;
+        });
+    }
+
+    public @Nullable TailCompactionMark sweepMark() {
+        byte[] value = read(TailCompactionMark.key());
+        return value.length == 0 ? null : TailCompactionMark.decode(value);
+    }
+
+    /** Looks at what the files hold now of the keys made at or after a time. */
+    public RecentKeyFilter keysSince(long millis, int maxKeys) {
+        return database.scan(KeyNames.firstAt(millis), Cache.FILL, keys -> {
+            LongStream.Builder hashes = LongStream.builder();
+            for (int n = 0; n < maxKeys && keys.key() instanceof byte[] key; n++, keys.next())
+                hashes.add(new Name(key).hash);
+            long until = keys.key() instanceof byte[] next ? KeyNames.time(next, 0) : Long.MAX_VALUE;
+            return new RecentKeyFilter(millis, until, hashes.build().sorted().toArray());
+        });
+    }
+
+    public @Nullable IndexCheckpoint checkpoint() {
+        byte[] value = read(IndexCheckpoint.key());
+        return value.length == 0 ? null : IndexCheckpoint.decode(value);
+    }
+
+    /** Empty if the key is absent: no stored value is. */
+    private byte[] read(byte[] key) {
+        return database.get(key, value -> value == null ? ABSENT : value);
+    }
+
+    public TypeCodes typeCodes(int assigned) {
+        var codes = new TypeCodes();
+        for (int code = 1; code <= assigned; code++) {
+            byte[] name = read(typeCodeKey(code));
+            if (name.length == 0 || codes.assign(name, 0, name.length, new Name(name).hash) != code)
+                throw database.remember(new DamagedIndexException("the name of event type " + code + " is missing"));
+        }
+        return codes;
+    }
+
+    public static byte[] typeCodeKey(int code) {
+        return new byte[] {Name.TYPE_CODE, (byte) (code >> 8), (byte) code};
+    }
+}

@@ -1,0 +1,275 @@
+package io.kestrel.index.flush;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.KeyNames;
+import io.kestrel.index.files.FlushRateLimiter;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.ImmutableMemtable;
+import io.kestrel.index.memtable.Memtable;
+import io.kestrel.index.memtable.MemtableList;
+import io.kestrel.index.memtable.RecentKeyFilter;
+import io.kestrel.index.rocks.IndexStore;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves frozen parts into the files, oldest first, each in one atomic step with its checkpoint. In between, it sweeps. */
+public final class Flusher {
+    private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
+    private static final Duration IDLE_WAIT = Duration.ofMillis(250);
+    private static final Duration SHORT_WAIT = Duration.ofMillis(5);
+    private static final Duration RETRY_WAIT = Duration.ofMillis(500);
+
+    private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
+    private static final int KEY_TIME_SAMPLE = 255;
+
+    private static final int TERMS_PER_LOAD = 4096;
+    private static final Duration LOADING_WAIT = Duration.ofMillis(20);
+
+    /** A sweep holds up flushes for this long at a time, and rests for longer, since it takes a core and the disk. */
+    private static final Duration SWEEP_STEP = Duration.ofMillis(400);
+
+    private static final int SWEEP_REST_FACTOR = 3;
+
+    private final IndexStore database;
+    private final IndexFiles files;
+    private final MemtableList memory;
+    private final MemtableWriter writer;
+    private final TailCompactor tailCompactor;
+    private final CompactionRateLimiter pace;
+    private final long fullMemtableBytes;
+    private final int horizonKeys;
+    private final long originPosition;
+    private final LongSupplier logDurableThrough;
+    private final Thread thread =
+            Thread.ofPlatform().name("index-flush").daemon().unstarted(this::run);
+
+    private boolean ingestInDoubt;
+    private boolean failing;
+    private long horizonMillis;
+    private long nextSweepNanos = System.nanoTime();
+    private volatile boolean settling;
+    private volatile long settledThrough = -1;
+    private volatile boolean stopping;
+
+    public Flusher(
+            IndexStore database,
+            IndexFiles files,
+            MemtableList memory,
+            MemtableWriter writer,
+            IndexOptions options,
+            LongSupplier logDurableThrough,
+            long originPosition) {
+        this.originPosition = originPosition;
+        this.database = database;
+        this.files = files;
+        this.memory = memory;
+        this.writer = writer;
+        this.tailCompactor = new TailCompactor(database, files, options, originPosition);
+        this.pace = new CompactionRateLimiter(options.compactionBytesPerSecond(), System.nanoTime());
+        this.fullMemtableBytes = options.memtableBytes() / 2;
+        this.horizonKeys = options.horizonKeys();
+        this.logDurableThrough = logDurableThrough;
+        this.horizonMillis = memory.layers().keyHorizon().fromMillis();
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    private void run() {
+        var random = new SplittableRandom();
+        while (!stopping && database.damage() == null) {
+            database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
+            if (memory.nextToFlush(files.termBloomFilter.isLoading() ? LOADING_WAIT : IDLE_WAIT) == null) {
+                loadTermBloomFilter(TERMS_PER_LOAD);
+                sweepIfDue();
+                continue;
+            }
+            giveWayToCompaction();
+            if (!stopping && !flushOne(random)) pause(failing ? RETRY_WAIT : SHORT_WAIT);
+        }
+    }
+
+    public void loadTermBloomFilter(int count) {
+        try {
+            if (files.termBloomFilter.isLoading()) files.termBloomFilter.load(files, count);
+        } catch (UncheckedIOException | DamagedIndexException e) {
+            // A shortage is tried again, and damage has been remembered.
+            LOG.debug("Cannot read the index's tags", e);
+        }
+    }
+
+    /** Flushes the oldest frozen part, if there is one that the log has synced, and says whether it did. */
+    public boolean flushOne(RandomGenerator random) {
+        return flushOne(random, database::ingest);
+    }
+
+    /** The simulation passes an ingestion that fails, before or after it takes effect. */
+    public boolean flushOne(RandomGenerator random, Consumer<List<String>> ingestion) {
+        return save(() -> {
+            ImmutableMemtable frozen = memory.nextToFlush(Duration.ZERO);
+            if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
+            FlushRateLimiter spread = paceFor(frozen.memtable());
+            if (!ingestInDoubt || reopen(frozen) != frozen.head().position()) {
+                List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);
+                ingestInDoubt = true;
+                ingestion.accept(written);
+            }
+            // This read may fail and be retried, so it comes before the stubs, which must count each part once.
+            RecentKeyFilter horizon = horizonAfter(frozen.memtable());
+            // A node that is far behind has no readers, and no time to prepare for them.
+            files.tailCache.update(frozen, files.termBloomFilter, memory.memtablesToFlush() == 1, spread);
+            files.termBloomFilter.addAll(frozen.memtable().terms);
+            memory.flushed(horizon);
+            if (frozen.memtable().usedBytes() >= fullMemtableBytes) pace.onFullMemtable(System.nanoTime());
+            ingestInDoubt = false;
+            return true;
+        });
+    }
+
+    private FlushRateLimiter paceFor(Memtable memtable) {
+        // This thread does these between flushes, so it cannot spend that time on rests.
+        boolean hasOtherWork = files.termBloomFilter.isLoading()
+                || tailCompactor.isDue(memory.layers().flushedThrough());
+        return new FlushRateLimiter(
+                2L * memtable.terms.size() + memtable.keys.size(),
+                () -> hasOtherWork || stopping || settling || memory.memtablesToFlush() > 1 ? 1 : memory.activeFull());
+    }
+
+    private void sweepIfDue() {
+        long start = System.nanoTime();
+        long flushedThrough = memory.layers().flushedThrough();
+        if (!tailCompactor.isDue(flushedThrough)) settledThrough = flushedThrough;
+        else if (!stopping && (settling || start - nextSweepNanos >= 0)) {
+            sweepSome(() -> !stopping && System.nanoTime() - start < SWEEP_STEP.toNanos(), database::ingest);
+            long end = System.nanoTime();
+            nextSweepNanos = end + SWEEP_REST_FACTOR * (end - start);
+        }
+    }
+
+    /** One step of a sweep, whether or not one is due. */
+    public void sweepSome(BooleanSupplier goOn, Consumer<List<String>> ingestion) {
+        // The failed flush settles its own doubt first.
+        if (ingestInDoubt && memory.memtablesToFlush() > 0) return;
+        save(() -> {
+            if (ingestInDoubt) reopen(null);
+            TailCompactor.Step step = tailCompactor.write(memory.layers().flushedThrough(), goOn);
+            // A step changes no answer, so it does not matter whether one that failed took effect.
+            ingestInDoubt = true;
+            if (!step.files().isEmpty()) ingestion.accept(step.files());
+            ingestInDoubt = false;
+            tailCompactor.ingested(step);
+            return true;
+        });
+    }
+
+    /** Blocks until the frozen parts are in the files and no sweep is due. Sweeps take no rests meanwhile. */
+    public void settle() {
+        settling = true;
+        while (thread.isAlive()
+                && (memory.memtablesToFlush() > 0
+                        || settledThrough != memory.layers().flushedThrough())) pause(SHORT_WAIT);
+        settling = false;
+    }
+
+    private interface Saving {
+        boolean run() throws RocksDBException;
+    }
+
+    private boolean save(Saving saving) {
+        try {
+            if (!saving.run()) return false;
+            if (failing) LOG.info("The index in {} is being saved again.", database.folder());
+            failing = false;
+            return true;
+        } catch (RocksDBException | UncheckedIOException e) {
+            if (!failing)
+                LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder(), e.getMessage());
+            failing = true;
+        } catch (DamagedIndexException e) {
+            LOG.warn("Stopped saving the index: {}", e.getMessage());
+        } catch (RuntimeException | Error e) {
+            // Without a flusher the writer would wait for ever. This way its owner hears of it and starts afresh.
+            LOG.error("Stopped saving the index in {}", database.folder(), e);
+            database.remember(new DamagedIndexException("flushing the index in " + database.folder() + " failed", e));
+        }
+        return false;
+    }
+
+    /**
+     * Adding to a tail twice would count its events twice, so after a failure we ask the files where they end before trying
+     * again. That is where they ended before, or else at the end of {@code next}.
+     */
+    private long reopen(@Nullable ImmutableMemtable next) {
+        return database.reopen(IndexCheckpoint.key(), stored -> {
+            long reached = stored == null
+                    ? originPosition
+                    : IndexCheckpoint.decode(stored).head().position();
+            if (reached != memory.layers().flushedThrough()
+                    && (next == null || reached != next.head().position())) {
+                throw new DamagedIndexException("the index's files have gone back to position " + reached);
+            }
+            return reached;
+        });
+    }
+
+    private RecentKeyFilter horizonAfter(Memtable memtable) {
+        // The median of the part's last keys is "now" by the clients' clocks, whatever ours says and a few of theirs
+        // say.
+        long[] times = IntStream.range(Math.max(0, memtable.keys.size() - KEY_TIME_SAMPLE), memtable.keys.size())
+                .mapToLong(number -> KeyNames.time(memtable.keys.name(number), 0))
+                .filter(time -> time != KeyNames.NO_TIME)
+                .sorted()
+                .toArray();
+        if (times.length > 0) horizonMillis = times[(times.length - 1) / 2];
+        return files.keysSince(horizonMillis, horizonKeys);
+    }
+
+    private void giveWayToCompaction() {
+        long deadline = System.nanoTime() + MAX_COMPACTION_WAIT.toNanos();
+        while (!stopping
+                && database.uncompactedFiles() > CompactionRateLimiter.MOST_FILES
+                && System.nanoTime() - deadline < 0) pause(SHORT_WAIT);
+    }
+
+    private static void pause(Duration time) {
+        LockSupport.parkNanos(time.toNanos());
+    }
+
+    /** The memory must be closed first. */
+    public void stop(boolean flushTheRest) {
+        stopping = true;
+        LockSupport.unpark(thread);
+        awaitThread();
+        var random = new SplittableRandom();
+        boolean more = flushTheRest && database.damage() == null;
+        while (more) more = flushOne(random);
+        writer.close();
+    }
+
+    private void awaitThread() {
+        boolean interrupted = false;
+        while (thread.isAlive()) {
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) Thread.currentThread().interrupt();
+    }
+}

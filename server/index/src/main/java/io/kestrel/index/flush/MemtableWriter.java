@@ -1,0 +1,174 @@
+package io.kestrel.index.flush;
+
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.files.FlushRateLimiter;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.ImmutableMemtable;
+import io.kestrel.index.memtable.Memtable;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.SortedFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** Writes a frozen part as sorted files, ready to be ingested together. */
+public final class MemtableWriter implements AutoCloseable {
+    /** In a hurry, this many times as many threads read tails as write files. */
+    private static final int READERS_PER_THREAD = 4;
+    /**
+     * A file of time-ordered keys overlaps no other, so compaction leaves it alone for years. A quiet node would gather a
+     * million small ones a year. So fewer keys than this share a file with the postings, and are merged with those.
+     */
+    private static final int LEAST_KEYS_APART = 100_000;
+
+    private final IndexStore database;
+    private final IndexFiles files;
+    private final TypeCodes typeCodes;
+    private final int blockPostings;
+    private final int threads;
+    /** Writing is shared between threads only for a part with many terms. */
+    private final long termsPerSlice;
+
+    private final @Nullable ExecutorService helpers;
+
+    public MemtableWriter(IndexStore database, IndexFiles files, TypeCodes typeCodes, IndexOptions options) {
+        this.database = database;
+        this.files = files;
+        this.typeCodes = typeCodes;
+        this.blockPostings = options.blockPostings();
+        this.threads = options.threads();
+        this.termsPerSlice = 1 + options.memtableBytes() / 256;
+        this.helpers = options.threads() == 1
+                ? null
+                : Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("index-flush-", 1).daemon().factory());
+    }
+
+    /**
+     * Returns the files' paths. Every earlier part must have been ingested, since tails are read from the files.
+     *
+     * @param hurry whether other parts are waiting for this one
+     * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
+     */
+    List<String> write(ImmutableMemtable frozen, RandomGenerator random, boolean hurry, FlushRateLimiter pace)
+            throws RocksDBException {
+        Memtable memtable = frozen.memtable();
+        database.discardNewFiles();
+        // Unhurried, a flush takes one core for a few seconds. On several at once it showed in every buyer's wait.
+        Executor executor = hurry && helpers != null ? helpers : Runnable::run;
+        var sealings = startSealing(memtable, random, hurry ? READERS_PER_THREAD * threads : 1, executor);
+        List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
+        try {
+            if (hasKeysApart(memtable)) tasks.add(start(() -> writeKeysApart(memtable, pace), executor));
+            int[] order = memtable.terms.sorted();
+            TailSealer sealing = TailSealer.empty();
+            for (var share : sealings) sealing.addAll(result(share));
+            var postings = new PostingFiles(frozen, order, sealing, typeCodes, pace);
+            int slices = hurry ? Math.clamp(1 + memtable.terms.size() / termsPerSlice, 1, threads) : 1;
+            for (int slice = 1; slice < slices; slice++) {
+                int number = slice;
+                tasks.add(start(() -> writeSlice(memtable, postings, number, slices), executor));
+            }
+            List<String> written = writeSlice(memtable, postings, 0, slices);
+            for (var task : tasks) written.addAll(result(task));
+            return written;
+        } finally {
+            // Nothing may still be running when the caller tries again or closes the database.
+            for (var task : tasks) task.exceptionally(_ -> List.of()).join();
+            for (var share : sealings) share.exceptionally(_ -> null).join();
+        }
+    }
+
+    private List<CompletableFuture<TailSealer>> startSealing(
+            Memtable memtable, RandomGenerator random, int shares, Executor executor) {
+        int[] elected = TailSealer.elect(memtable, blockPostings, random);
+        return IntStream.range(0, shares)
+                .mapToObj(share -> Arrays.copyOfRange(
+                        elected, elected.length * share / shares, elected.length * (share + 1) / shares))
+                .map(terms -> start(() -> TailSealer.of(memtable, terms, files, blockPostings), executor))
+                .toList();
+    }
+
+    private List<String> writeSlice(Memtable memtable, PostingFiles postings, int slice, int slices)
+            throws RocksDBException {
+        try (var file = database.newPostingsFile("postings-" + slice + ".sst")) {
+            postings.write(slice, slices, file);
+            if (slice == slices - 1 && !hasKeysApart(memtable)) writeKeys(memtable, file, file, postings.pace);
+            List<String> written = new ArrayList<>();
+            file.finish(written);
+            return written;
+        }
+    }
+
+    private static boolean hasKeysApart(Memtable memtable) {
+        return memtable.keys.size() >= LEAST_KEYS_APART;
+    }
+
+    /** Time-ordered keys get a file of their own, which spares them compaction. */
+    private List<String> writeKeysApart(Memtable memtable, FlushRateLimiter pace) throws RocksDBException {
+        try (var other = database.newFile("keys.sst");
+                var timed = database.newFile("timed-keys.sst")) {
+            writeKeys(memtable, other, timed, pace);
+            List<String> written = new ArrayList<>();
+            other.finish(written);
+            timed.finish(written);
+            return written;
+        }
+    }
+
+    private static void writeKeys(Memtable memtable, SortedFile other, SortedFile timed, FlushRateLimiter pace)
+            throws RocksDBException {
+        var out = new Varints.Writer();
+        for (int number : memtable.keys.sorted()) {
+            pace.step(1);
+            byte[] name = memtable.keys.name(number);
+            KeyRange range = Objects.requireNonNull(memtable.keyRange(number));
+            (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(range, out));
+        }
+    }
+
+    private interface Task<T> {
+        T run() throws RocksDBException;
+    }
+
+    private static <T> CompletableFuture<T> start(Task<T> task, Executor executor) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return task.run();
+                    } catch (RocksDBException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                executor);
+    }
+
+    private static <T> T result(CompletableFuture<T> task) throws RocksDBException {
+        try {
+            return task.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RocksDBException failure) throw failure;
+            if (e.getCause() instanceof RuntimeException failure) throw failure;
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (helpers != null) helpers.shutdown();
+    }
+}

@@ -1,0 +1,64 @@
+package io.kestrel.index.flush;
+
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.files.FlushRateLimiter;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.ImmutableMemtable;
+import io.kestrel.index.memtable.Memtable;
+import io.kestrel.index.rocks.SortedFile;
+import org.rocksdb.RocksDBException;
+
+/** What a flush writes apart from keys, in the order of the files: sealed blocks, tails, type codes, the checkpoint. */
+final class PostingFiles {
+    private static final int GROUP = 32;
+
+    private final ImmutableMemtable frozen;
+    private final int[] order;
+    private final TailSealer sealing;
+    private final TypeCodes typeCodes;
+    final FlushRateLimiter pace;
+    /** Keeps the compiler from removing the touches. */
+    @SuppressWarnings("unused")
+    private long touched;
+
+    PostingFiles(
+            ImmutableMemtable frozen, int[] order, TailSealer sealing, TypeCodes typeCodes, FlushRateLimiter pace) {
+        this.pace = pace;
+        this.frozen = frozen;
+        this.order = order;
+        this.sealing = sealing;
+        this.typeCodes = typeCodes;
+    }
+
+    /** Writes one of several slices that do not overlap. Each may be written by a thread of its own. */
+    void write(int slice, int slices, SortedFile file) throws RocksDBException {
+        if (slice == 0) {
+            for (var block : sealing.blocks().entrySet()) file.put(block.getKey(), block.getValue());
+        }
+        writeTails(
+                (int) ((long) order.length * slice / slices), (int) ((long) order.length * (slice + 1) / slices), file);
+        if (slice == slices - 1) {
+            for (int code = 1; code <= frozen.typeCodesAssigned(); code++)
+                file.put(IndexFiles.typeCodeKey(code), typeCodes.name(code));
+            file.put(IndexCheckpoint.key(), new IndexCheckpoint(frozen.head(), frozen.typeCodesAssigned()).encode());
+        }
+    }
+
+    private void writeTails(int from, int to, SortedFile file) throws RocksDBException {
+        Memtable memtable = frozen.memtable();
+        var out = new Varints.Writer();
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            if ((i - from) % GROUP == 0) sum += memtable.touchTerms(order, i, Math.min(to, i + GROUP));
+            pace.step(1);
+            byte[] term = memtable.terms.name(order[i]);
+            byte[] tail = sealing.tails().get(order[i]);
+            if (tail != null) file.put(term, tail);
+            else file.append(term, PostingBlock.encodeAddition(memtable.run(order[i], Long.MAX_VALUE), out));
+        }
+        touched = sum;
+    }
+}

@@ -1,0 +1,48 @@
+package io.kestrel.index.memtable;
+
+import static io.kestrel.model.Invariants.check;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where each position is to be found, at one moment. The parts hold everything after {@link #memoryStart()}, and the
+ * files hold everything through {@code flushedThrough}, which is no earlier. A question picks one position in that
+ * overlap, and asks the files up to it and the parts beyond it; so nothing is missed or counted twice.
+ *
+ * @param memtables oldest first; the last is being written
+ * @param keyHorizon speaks of the keys at or before {@link #memoryStart()}
+ */
+public record Layers(List<Memtable> memtables, long flushedThrough, RecentKeyFilter keyHorizon) {
+    public long memoryStart() {
+        return memtables.getFirst().after;
+    }
+
+    /** The index of the part that covers a position after {@link #memoryStart()}. */
+    public int memtableAt(long position) {
+        int index = memtables.size() - 1;
+        while (memtables.get(index).after >= position) index--;
+        return index;
+    }
+
+    public long endOf(int memtableIndex) {
+        return memtableIndex + 1 < memtables.size() ? memtables.get(memtableIndex + 1).after : Long.MAX_VALUE;
+    }
+
+    Layers withNewMemtable(Memtable memtable) {
+        return new Layers(Stream.concat(memtables.stream(), Stream.of(memtable)).toList(), flushedThrough, keyHorizon);
+    }
+
+    Layers withFlushedThrough(long position) {
+        return new Layers(memtables, position, keyHorizon);
+    }
+
+    Layers withoutOldestMemtable(RecentKeyFilter newHorizon) {
+        check(
+                endOf(0) <= flushedThrough,
+                "the part that ends at %d is needed: the files end at %d",
+                endOf(0),
+                flushedThrough);
+        return new Layers(List.copyOf(memtables.subList(1, memtables.size())), flushedThrough, newHorizon);
+    }
+}

@@ -1,0 +1,205 @@
+package io.kestrel.index.memtable;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.index.api.IndexClosedException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts in memory, through their life: written, frozen, flushed, kept a while for speed, dropped. The writer and the
+ * flusher take the lock. Readers take none: they read {@link #head()}, and then {@link #layers()}.
+ */
+public final class MemtableList {
+    private static final int MAX_UNFLUSHED_MEMTABLES = 4;
+    /** Bounds the probes of a question when parts are small, as they are when age freezes them. */
+    private static final int MAX_MEMTABLES = 12;
+
+    private final IndexOptions options;
+    private final TypeCodes typeCodes;
+    private final Runnable requireSound;
+    private final NameGroup scratch = new NameGroup();
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition changed = lock.newCondition();
+    private final Deque<ImmutableMemtable> unflushed = new ArrayDeque<>();
+    /** For each flushed part still in memory, oldest first: the horizon that applies once it is dropped. */
+    private final Deque<RecentKeyFilter> horizons = new ArrayDeque<>();
+
+    private Memtable active;
+    private long activeSinceNanos;
+    private int latestTypeCode;
+
+    private volatile ChainHead head;
+    private volatile Layers layers;
+    private volatile double activeFull;
+    private volatile boolean closed;
+
+    public MemtableList(
+            IndexOptions options,
+            ChainHead flushed,
+            TypeCodes typeCodes,
+            RecentKeyFilter horizon,
+            Runnable requireSound) {
+        this.options = options;
+        this.typeCodes = typeCodes;
+        this.requireSound = requireSound;
+        this.head = flushed;
+        this.active = new Memtable(flushed.position());
+        this.layers = new Layers(List.of(active), flushed.position(), horizon);
+    }
+
+    public ChainHead head() {
+        return head;
+    }
+
+    public Layers layers() {
+        return layers;
+    }
+
+    public void requireUsable() {
+        if (closed) throw new IndexClosedException();
+        requireSound.run();
+    }
+
+    public void add(PreparedBatch prepared) {
+        Batch batch = prepared.batch;
+        lock.lock();
+        try {
+            awaitRoom();
+            check(
+                    head.accepts(batch),
+                    "the batch at %d does not follow the index's head at %d",
+                    batch.firstPosition(),
+                    head.position());
+            check(
+                    batch.eventCount() <= MemtableRun.MAX_DISTANCE,
+                    "a batch of %d events is over the limit of %d",
+                    batch.eventCount(),
+                    MemtableRun.MAX_DISTANCE);
+            if (batch.lastPosition() - active.after > MemtableRun.MAX_DISTANCE) freeze();
+            if (isActiveEmpty()) activeSinceNanos = System.nanoTime();
+            if (prepared.names.isEmpty()) addNames(BatchNames.spell(batch, scratch, this::addNames));
+            else prepared.names.forEach(this::addNames);
+            head = batch.head();
+            activeFull = (double) active.usedBytes() / options.memtableBytes();
+            if (activeFull >= 1) freeze();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns the group, emptied. */
+    private NameGroup addNames(NameGroup names) {
+        latestTypeCode = names.addTo(active, typeCodes, latestTypeCode);
+        names.clear();
+        return names;
+    }
+
+    private void awaitRoom() {
+        for (requireUsable(); unflushed.size() >= MAX_UNFLUSHED_MEMTABLES; requireUsable())
+            await(Duration.ofMillis(100));
+    }
+
+    /** Whether {@link #add} would return without waiting. */
+    public boolean hasRoom() {
+        return memtablesToFlush() < MAX_UNFLUSHED_MEMTABLES;
+    }
+
+    /** How full the part that is being written is, from 0 to 1. It may be a little out of date. */
+    public double activeFull() {
+        return activeFull;
+    }
+
+    /** How many frozen parts are not in the files. */
+    public int memtablesToFlush() {
+        Layers now = layers;
+        return now.memtables().size() - 1 - now.memtableAt(now.flushedThrough() + 1);
+    }
+
+    private boolean isActiveEmpty() {
+        return head.position() == active.after;
+    }
+
+    private void freeze() {
+        if (isActiveEmpty()) return;
+        unflushed.add(new ImmutableMemtable(active, head, typeCodes.assigned()));
+        active = closed ? new Memtable(head.position()) : active.successor(head.position());
+        activeFull = 0;
+        layers = layers.withNewMemtable(active);
+        dropFlushedMemtables();
+        changed.signalAll();
+    }
+
+    /** The oldest part that is not in the files, waiting a while for one. The active part counts once it is old. */
+    public @Nullable ImmutableMemtable nextToFlush(Duration patience) {
+        lock.lock();
+        try {
+            if (unflushed.isEmpty() && !closed) await(patience);
+            if (unflushed.isEmpty()
+                    && System.nanoTime() - activeSinceNanos
+                            >= options.flushAge().toNanos()) freeze();
+            return unflushed.peek();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** The part that {@link #nextToFlush} gave is now in the files, and readers of the files can see it. */
+    public void flushed(RecentKeyFilter horizon) {
+        lock.lock();
+        try {
+            layers = layers.withFlushedThrough(unflushed.remove().head().position());
+            horizons.add(horizon);
+            dropFlushedMemtables();
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void dropFlushedMemtables() {
+        while (!horizons.isEmpty()
+                && (layers.memtables().size() > MAX_MEMTABLES
+                        || heapBytes()
+                                > options.memoryBytes() - options.termBloomFilterBytes() - options.stubBytes())) {
+            layers = layers.withoutOldestMemtable(horizons.remove());
+        }
+    }
+
+    private long heapBytes() {
+        return layers.memtables().stream().mapToLong(Memtable::heapBytes).sum();
+    }
+
+    /** Turns the writer and the readers away, and offers the flusher all that is left. */
+    public void close() {
+        lock.lock();
+        try {
+            closed = true;
+            freeze();
+            changed.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // The callers loop.
+    private void await(Duration patience) {
+        try {
+            changed.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while waiting for the index", e);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.kestrel.index.memtable;
+
+import io.kestrel.index.encoding.PostingRun;
+import io.kestrel.index.encoding.TypeCodes;
+
+/** A name's postings in one {@link Memtable}. Each is an int: the distance from {@code after}, then the type code. */
+public record MemtableRun(long after, long through, int[] pool, int start, int size) implements PostingRun {
+    /** The most events that one part can hold. */
+    static final int MAX_DISTANCE = (1 << (Integer.SIZE - TypeCodes.BITS)) - 1;
+
+    static int posting(long distance, int typeCode) {
+        return ((int) distance << TypeCodes.BITS) | typeCode;
+    }
+
+    @Override
+    public long position(int index) {
+        return after + (pool[start + index] >>> TypeCodes.BITS);
+    }
+
+    @Override
+    public int typeCode(int index) {
+        return pool[start + index] & TypeCodes.MAX;
+    }
+
+    /** How many of the postings from one index up to another have this type. */
+    int countOfType(int code, int from, int to) {
+        int count = 0;
+        for (int at = start + from; at < start + to; at++) count += (((pool[at] & TypeCodes.MAX) ^ code) - 1) >>> 31;
+        return count;
+    }
+}

@@ -1,0 +1,24 @@
+package io.kestrel.index.memtable;
+
+import io.kestrel.index.encoding.KeyNames;
+import io.kestrel.index.encoding.Name;
+import java.util.Arrays;
+
+/**
+ * Proves, without a read, that a new time-ordered key is not in the files: it lists all that they hold from a time on.
+ *
+ * <p>The list is made by reading the files, so it trusts no clock, and a poor choice of time costs only speed. Keys
+ * from the future are just entries in it. A single "newest key" mark would be spoilt for good by one of them.
+ *
+ * @param untilMillis where the list was cut off for length, if it was
+ * @param hashes of the listed keys, sorted
+ */
+public record RecentKeyFilter(long fromMillis, long untilMillis, long[] hashes) {
+    public boolean mayHold(Name key) {
+        long time = KeyNames.time(key.bytes, 0);
+        return time == KeyNames.NO_TIME
+                || time < fromMillis
+                || time >= untilMillis
+                || Arrays.binarySearch(hashes, key.hash) >= 0;
+    }
+}

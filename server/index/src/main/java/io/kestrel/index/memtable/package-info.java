@@ -1,0 +1,2 @@
+/** The newest postings and keys, in memory until they are flushed. */
+package io.kestrel.index.memtable;

@@ -1,0 +1,63 @@
+package io.kestrel.index.query;
+
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.Layers;
+import io.kestrel.index.memtable.MemtableList;
+import io.kestrel.index.query.Cursor.Walk;
+import io.kestrel.model.Query;
+import org.jspecify.annotations.Nullable;
+
+/** A view is only a position. Each question finds out afresh which events are in memory and which in the files. */
+public record LayeredView(long head, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes)
+        implements IndexView {
+    private static final long[] NOTHING = {};
+
+    @Override
+    public long count(Query query, long after, long through) {
+        QueryEvaluation evaluation = evaluation(after, through, false);
+        return evaluation == null ? 0 : evaluation.count(query);
+    }
+
+    @Override
+    public long[] find(Query query, long after, long through, boolean backwards, int limit) {
+        QueryEvaluation evaluation = evaluation(after, through, backwards);
+        return evaluation == null || limit <= 0 ? NOTHING : evaluation.find(query, limit);
+    }
+
+    private @Nullable QueryEvaluation evaluation(long after, long through, boolean backwards) {
+        memory.requireUsable();
+        var walk = new Walk(Math.max(after, originPosition), Math.min(through, head), backwards);
+        return walk.after() < walk.through() ? new QueryEvaluation(memory.layers(), files, typeCodes, walk) : null;
+    }
+
+    @Override
+    public @Nullable KeyRange lookUp(String key) {
+        memory.requireUsable();
+        Name name = Name.key(key);
+        Layers layers = memory.layers();
+        KeyRange range = null;
+        for (int i = layers.memtables().size() - 1; i >= 0 && range == null; i--)
+            range = layers.memtables().get(i).lookUp(name);
+        if (range == null && mayBeOnDisk(name, layers)) range = files.lookUp(name);
+        return range != null && range.last() <= head ? range : null;
+    }
+
+    @Override
+    public long memoryStart() {
+        long start = memory.layers().memoryStart();
+        return start == originPosition ? 0 : start;
+    }
+
+    @Override
+    public boolean keyMayBeOnDisk(String key) {
+        return mayBeOnDisk(Name.key(key), memory.layers());
+    }
+
+    private boolean mayBeOnDisk(Name key, Layers layers) {
+        return layers.memoryStart() > originPosition && layers.keyHorizon().mayHold(key);
+    }
+}

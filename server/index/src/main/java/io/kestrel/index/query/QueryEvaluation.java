@@ -1,0 +1,143 @@
+package io.kestrel.index.query;
+
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.TypeFilter;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.Layers;
+import io.kestrel.index.query.Cursor.Walk;
+import io.kestrel.model.Query;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one question about one range, which is not empty, by turning its query into counts or cursors. */
+final class QueryEvaluation {
+    private final Layers layers;
+    private final IndexFiles files;
+    private final TypeCodes typeCodes;
+    private final Walk walk;
+
+    QueryEvaluation(Layers layers, IndexFiles files, TypeCodes typeCodes, Walk walk) {
+        this.layers = layers;
+        this.files = files;
+        this.typeCodes = typeCodes;
+        this.walk = walk;
+    }
+
+    long count(Query query) {
+        if (query.matchesEverything()) return walk.through() - walk.after();
+        List<Query.Item> items = oneItemPerTagSet(query.items());
+        if (items.size() > 1 && !haveDisjointTypes(items)) return countByWalking(cursor(items));
+        long count = 0;
+        for (Query.Item item : items) count += count(item);
+        return count;
+    }
+
+    long[] find(Query query, int limit) {
+        if (limit == 1 && query.items().size() > 1 && !query.matchesEverything()) return findOne(query.items());
+        Cursor cursor = query.matchesEverything() ? Cursor.everything(walk) : cursor(oneItemPerTagSet(query.items()));
+        long[] positions = new long[Math.min(limit, 8)];
+        int size = 0;
+        for (long step = walk.firstStep(); size < limit && (step = cursor.seek(step)) != Cursor.END; step++) {
+            if (size == positions.length) positions = Arrays.copyOf(positions, (int) Math.min(limit, 2L * size));
+            positions[size++] = Math.abs(step);
+        }
+        return size == positions.length ? positions : Arrays.copyOf(positions, size);
+    }
+
+    /** The question behind every plain clause. Nothing has to be merged for it. */
+    private long[] findOne(List<Query.Item> items) {
+        long first = Cursor.END;
+        for (Query.Item item : items) first = Math.min(first, cursor(item).seek(walk.firstStep()));
+        return first == Cursor.END ? new long[0] : new long[] {Math.abs(first)};
+    }
+
+    private long count(Query.Item item) {
+        if (item.tags().isEmpty()) {
+            long count = 0;
+            for (String type : item.types())
+                count += history(Name.type(type)).count(TypeFilter.ANY, walk.after(), walk.through());
+            return count;
+        }
+        TypeFilter types = filterFor(item.types());
+        if (item.tags().size() > 1 || types == null) return countByWalking(cursor(item));
+        return history(Name.tag(item.tags().getFirst())).count(types, walk.after(), walk.through());
+    }
+
+    private long countByWalking(Cursor cursor) {
+        long count = 0;
+        for (long step = cursor.seek(walk.firstStep()); step != Cursor.END; step = cursor.seek(step + 1)) count++;
+        return count;
+    }
+
+    private Cursor cursor(List<Query.Item> items) {
+        List<Cursor> alternatives = new ArrayList<>(items.size());
+        for (Query.Item item : items) alternatives.add(cursor(item));
+        return Cursor.anyOf(alternatives);
+    }
+
+    private Cursor cursor(Query.Item item) {
+        TypeFilter types = item.tags().isEmpty() ? null : filterFor(item.types());
+        List<Cursor> required = new ArrayList<>(item.tags().size() + 1);
+        for (String tag : item.tags())
+            required.add(new TermCursor(history(Name.tag(tag)), types == null ? TypeFilter.ANY : types, walk));
+        if (types == null) {
+            List<Cursor> alternatives = new ArrayList<>(item.types().size());
+            for (String type : item.types())
+                alternatives.add(new TermCursor(history(Name.type(type)), TypeFilter.ANY, walk));
+            required.add(Cursor.anyOf(alternatives));
+        }
+        return Cursor.allOf(required);
+    }
+
+    /** Null if one of the types may have events but has no code, so that the types' own lists are needed. */
+    private @Nullable TypeFilter filterFor(List<String> types) {
+        if (types.isEmpty()) return TypeFilter.ANY;
+        int[] codes = new int[types.size()];
+        int size = 0;
+        for (String type : types) {
+            int code = typeCodes.codeOf(Name.type(type));
+            if (code != TypeCodes.UNCODED) codes[size++] = code;
+            else if (typeCodes.isFull()) return null;
+        }
+        return TypeFilter.of(size == codes.length ? codes : Arrays.copyOf(codes, size));
+    }
+
+    private TermHistory history(Name term) {
+        return new TermHistory(term, layers, files);
+    }
+
+    /** "Held on this fan, or sold on this fan" is "held or sold on this fan", which is a single list. */
+    private static List<Query.Item> oneItemPerTagSet(List<Query.Item> items) {
+        if (items.size() == 1) return items;
+        Map<Set<String>, Query.Item> byTags = new LinkedHashMap<>();
+        for (Query.Item item : items) byTags.merge(Set.copyOf(item.tags()), item, QueryEvaluation::withTypesOfBoth);
+        return List.copyOf(byTags.values());
+    }
+
+    private static Query.Item withTypesOfBoth(Query.Item one, Query.Item other) {
+        if (one.types().isEmpty()) return one;
+        if (other.types().isEmpty()) return other;
+        return new Query.Item(
+                Stream.concat(one.types().stream(), other.types().stream()).toList(), one.tags());
+    }
+
+    /** An event has one type, so it cannot match two such items, and their counts add up. */
+    private static boolean haveDisjointTypes(List<Query.Item> items) {
+        Set<String> seen = new HashSet<>();
+        for (Query.Item item : items) {
+            if (item.types().isEmpty()) return false;
+            for (String type : item.types()) {
+                if (!seen.add(type)) return false;
+            }
+        }
+        return true;
+    }
+}

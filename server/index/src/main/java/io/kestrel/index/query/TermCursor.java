@@ -1,0 +1,107 @@
+package io.kestrel.index.query;
+
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.PostingRun;
+import io.kestrel.index.encoding.TypeFilter;
+
+/** Walks one term's postings of some types, loading a run only when it gets there. */
+final class TermCursor implements Cursor {
+    /** After this many blocks without a posting of the wanted types, a search by counts is likely to be quicker. */
+    private static final int PATIENCE_BLOCKS = 8;
+
+    private static final int STEPS_BETWEEN_TIME_CHECKS = 256;
+
+    private final TermHistory history;
+    private final TypeFilter types;
+    private final Walk walk;
+
+    private PostingRun run = PostingBlock.EMPTY;
+    private long runLastStep = Long.MIN_VALUE;
+    /** The posting in the run to look at next. */
+    private int index;
+
+    private long found = Long.MIN_VALUE;
+    private int steps;
+
+    TermCursor(TermHistory history, TypeFilter types, Walk walk) {
+        this.history = history;
+        this.types = types;
+        this.walk = walk;
+    }
+
+    @Override
+    public long seek(long target) {
+        if (found < target) found = search(target);
+        return found;
+    }
+
+    private long search(long target) {
+        countStep();
+        int blocksInVain = 0;
+        for (long step = target; step <= walk.lastStep(); step = runLastStep + 1) {
+            if (blocksInVain == PATIENCE_BLOCKS) {
+                step = bisect(step);
+                if (step == END) break;
+            }
+            if (step > runLastStep) load(step);
+            long match = searchRun(step);
+            if (match != END) return match;
+            if (run instanceof PostingBlock) blocksInVain++;
+        }
+        return END;
+    }
+
+    private void load(long step) {
+        run = history.runAt(Math.abs(step));
+        runLastStep = Math.min(walk.lastStep(), walk.backwards() ? -(run.after() + 1) : history.endOf(run));
+        index = indexOf(step);
+    }
+
+    private long searchRun(long step) {
+        int direction = walk.backwards() ? -1 : 1;
+        // A plain walk wants the very next posting; only a leap is worth a binary search.
+        if (inRun() && stepAt(index) < step) index += direction;
+        if (inRun() && stepAt(index) < step) index = indexOf(step);
+        for (; inRun() && stepAt(index) <= runLastStep; index += direction) {
+            if (types.accepts(run.typeCode(index))) return stepAt(index);
+            countStep();
+        }
+        return END;
+    }
+
+    private void countStep() {
+        if (++steps % STEPS_BETWEEN_TIME_CHECKS == 0) TimeLimit.check();
+    }
+
+    private boolean inRun() {
+        return index >= 0 && index < run.size();
+    }
+
+    private long stepAt(int at) {
+        return walk.backwards() ? -run.position(at) : run.position(at);
+    }
+
+    private int indexOf(long step) {
+        return walk.backwards() ? run.countThrough(-step) - 1 : run.countThrough(step - 1);
+    }
+
+    /** The first match from this step on, found in a few dozen counts however far away it is. */
+    private long bisect(long from) {
+        if (!anyBetween(from, walk.lastStep())) return END;
+        long low = from;
+        long high = walk.lastStep();
+        while (low < high) {
+            long middle = (low + high) >> 1;
+            if (anyBetween(low, middle)) high = middle;
+            else low = middle + 1;
+        }
+        return low;
+    }
+
+    private boolean anyBetween(long firstStep, long lastStep) {
+        long count = walk.backwards()
+                ? history.count(types, -lastStep - 1, -firstStep)
+                : history.count(types, firstStep - 1, lastStep);
+        return count > 0;
+    }
+}

@@ -1,0 +1,76 @@
+package io.kestrel.index.query;
+
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.PostingRun;
+import io.kestrel.index.encoding.TypeFilter;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.files.IndexFiles.Tail;
+import io.kestrel.index.memtable.Layers;
+import io.kestrel.index.memtable.Memtable;
+import org.jspecify.annotations.Nullable;
+
+/** The postings of one tag or type, in memory and in the files, for the length of one question. */
+final class TermHistory {
+    private final Name term;
+    private final Layers layers;
+    private final IndexFiles files;
+    private @Nullable Tail end;
+    private @Nullable Tail whole;
+
+    TermHistory(Name term, Layers layers, IndexFiles files) {
+        this.term = term;
+        this.layers = layers;
+        this.files = files;
+    }
+
+    long count(TypeFilter types, long after, long through) {
+        long count = 0;
+        long split = after;
+        if (after < layers.memoryStart()) {
+            split = Math.min(through, tailFor(through).completeThrough());
+            count = rankInFiles(split, types) - rankInFiles(after, types);
+        }
+        if (split >= through) return count;
+        for (int index = layers.memtableAt(split + 1);
+                index < layers.memtables().size();
+                index++) {
+            Memtable memtable = layers.memtables().get(index);
+            if (memtable.after >= through) break;
+            count += memtable.count(term, types, split, through);
+        }
+        return count;
+    }
+
+    /** The postings around a position. */
+    PostingRun runAt(long position) {
+        if (position <= layers.memoryStart()) return blockAt(position);
+        int index = layers.memtableAt(position);
+        Memtable memtable = layers.memtables().get(index);
+        return memtable.run(memtable.terms.find(term), layers.endOf(index));
+    }
+
+    /** The last position for which the run can be trusted. A tail has no end of its own. */
+    long endOf(PostingRun run) {
+        return run instanceof PostingBlock
+                ? Math.min(run.through(), tailFor(run.after() + 1).completeThrough())
+                : run.through();
+    }
+
+    private long rankInFiles(long position, TypeFilter types) {
+        return position == 0 ? 0 : blockAt(position).rank(position, types);
+    }
+
+    private PostingBlock blockAt(long position) {
+        PostingBlock newest = tailFor(position).block();
+        return position > newest.after() ? newest : files.sealedBlock(term, position);
+    }
+
+    /** The stub if there is one that covers this position, and otherwise the whole tail. */
+    private Tail tailFor(long position) {
+        if (end == null) end = files.endOfTail(term, layers);
+        if (!end.isStub() || position > end.block().after()) return end;
+        if (whole == null) whole = files.tail(term, layers);
+        return whole;
+    }
+}

@@ -1,0 +1,86 @@
+package io.kestrel.index.rocks;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The index's folder: RocksDB's own files, and a sub-folder where new files are written before they are ingested. */
+public final class IndexFolder {
+    private static final String STAGING = "staging";
+
+    private IndexFolder() {}
+
+    public static void prepare(Path folder) {
+        try {
+            Files.createDirectories(folder);
+            Disk.deleteTree(sibling(folder, ".deleted"));
+            if (!Files.exists(folder.resolve("CURRENT")) && holdsTables(folder)) {
+                throw new DamagedIndexException("the index in " + folder + " has lost its CURRENT file");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean holdsTables(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.anyMatch(file -> file.toString().endsWith(".sst"));
+        }
+    }
+
+    /**
+     * Ingesting links a staged file into the database before it unlinks it here. After a crash between the two, writing
+     * to the old name would overwrite the index itself; so the old names go first.
+     */
+    public static Path emptyStaging(Path folder) {
+        Path staging = staging(folder);
+        try {
+            Files.createDirectories(staging);
+            try (Stream<Path> files = Files.list(staging)) {
+                for (Path file : files.toList()) Files.delete(file);
+            }
+            return staging;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static Path staging(Path folder) {
+        return folder.resolve(STAGING);
+    }
+
+    public static void setAside(Path folder) {
+        moveOver(folder, sibling(folder, ".damaged"));
+    }
+
+    public static void destroy(Path folder) {
+        Path deleted = sibling(folder, ".deleted");
+        moveOver(folder, deleted);
+        try {
+            Disk.deleteTree(deleted);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void moveOver(Path folder, Path target) {
+        if (!Files.exists(folder)) return;
+        try {
+            Disk.deleteTree(target);
+            Files.move(folder, target, StandardCopyOption.ATOMIC_MOVE);
+            Disk.syncDirectory(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Path sibling(Path folder, String suffix) {
+        return folder.resolveSibling(folder.getFileName() + suffix);
+    }
+}

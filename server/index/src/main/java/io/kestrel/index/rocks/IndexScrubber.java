@@ -1,0 +1,72 @@
+package io.kestrel.index.rocks;
+
+import io.kestrel.index.api.DamagedIndexException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Finds damage that no question has run into. It opens each file anew, since a cached block would hide a bad one. */
+public final class IndexScrubber {
+    private final RocksStore database;
+
+    IndexScrubber(RocksStore database) {
+        this.database = database;
+    }
+
+    void verifyFiles(LongConsumer throttle) {
+        verifyManifest();
+        for (LiveFileMetaData file : database.call(RocksDB::getLiveFilesMetaData)) {
+            if (database.call(rocks -> verifyUnlessGone(rocks, file))) throttle.accept(file.size());
+        }
+    }
+
+    /** RocksDB reads its list of files only when it opens, so damage to that would otherwise wait for a restart. */
+    private void verifyManifest() {
+        // A read can overlap RocksDB's move to a new manifest, but not twice in a row.
+        for (int attempt = 0; attempt < 2; attempt++) {
+            if (RocksManifest.isSound(database.folder)) return;
+        }
+        database.call(_ -> {
+            throw new DamagedIndexException(
+                    "the manifest of the index in " + database.folder + " is missing or damaged");
+        });
+    }
+
+    public static List<String> damagedFilesIn(Path folder) {
+        if (!Files.isDirectory(folder)) return List.of();
+        NativeLibrary.load();
+        List<String> damaged = new ArrayList<>();
+        if (!RocksManifest.isSound(folder)) damaged.add(folder + ": its manifest is missing or damaged");
+        try (var tables = Files.newDirectoryStream(folder, "*.sst")) {
+            for (Path table : tables) {
+                try {
+                    SstCheck.verify(table.toString());
+                } catch (RocksDBException e) {
+                    damaged.add(table + ": " + e.getMessage());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return damaged;
+    }
+
+    private boolean verifyUnlessGone(RocksDB rocks, LiveFileMetaData file) throws RocksDBException {
+        try {
+            SstCheck.verify(file.path() + file.fileName());
+            return true;
+        } catch (RocksDBException e) {
+            boolean compactedAway = rocks.getLiveFilesMetaData().stream()
+                    .noneMatch(live -> live.fileName().equals(file.fileName()));
+            if (compactedAway) return false;
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.kestrel.index.rocks;
+
+import io.kestrel.index.api.DamagedIndexException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Sorted keys and values that change only by taking in whole files. It is RocksDB everywhere but in the simulation. A
+ * {@link DamagedIndexException} that a decoder or scan throws is remembered, and from then on nothing is read.
+ */
+public interface IndexStore extends AutoCloseable {
+    /** The decoder is given null if the key is absent. */
+    interface Decoder<T> {
+        T decode(byte @Nullable [] value);
+    }
+
+    /** A place among the keys, which moves forwards. */
+    interface Entries {
+        /** Null beyond the last. */
+        byte @Nullable [] key() throws RocksDBException;
+
+        byte[] value();
+
+        void next();
+    }
+
+    interface Scan<T> {
+        T over(Entries entries) throws RocksDBException;
+    }
+
+    enum Cache {
+        FILL,
+        SPARE
+    }
+
+    Path folder();
+
+    <T> T get(byte[] key, Decoder<T> decoder);
+
+    <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan);
+
+    /** Removes the new files that were never ingested. Call it before writing more. */
+    void discardNewFiles();
+
+    SortedFile newFile(String name);
+
+    /** A new file that every look-up will ask, until it is merged with others. */
+    default SortedFile newPostingsFile(String name) {
+        return newFile(name);
+    }
+
+    /** Makes all of the files part of the store, or none. After a failure only {@link #reopen} tells which. */
+    void ingest(List<String> files);
+
+    /**
+     * Clears the error state that a failed write leaves, and reads one key. No reader gets in until the check has passed,
+     * so none can see a store that came back with less than it had.
+     */
+    <T> T reopen(byte[] key, Decoder<T> check);
+
+    /** Zero if the store cannot say. Whoever uses it next will hear why. */
+    int uncompactedFiles();
+
+    void limitCompaction(long bytesPerSecond);
+
+    /** See {@code EventIndex#verify}. */
+    void verify(LongConsumer throttle);
+
+    DamagedIndexException remember(DamagedIndexException found);
+
+    @Nullable
+    DamagedIndexException damage();
+
+    default void requireSound() {
+        DamagedIndexException found = damage();
+        if (found != null) throw new DamagedIndexException(String.valueOf(found.getMessage()), found);
+    }
+
+    @Override
+    void close();
+}

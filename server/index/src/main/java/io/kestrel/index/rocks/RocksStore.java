@@ -1,0 +1,248 @@
+package io.kestrel.index.rocks;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexClosedException;
+import io.kestrel.index.api.IndexOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The open RocksDB. Every use goes through {@link #call}, because a native call on a closed database would crash the
+ * process. Once damage is seen it is remembered, and nothing more is read.
+ */
+public final class RocksStore implements IndexStore {
+    public interface Call<T> {
+        T on(RocksDB rocks) throws RocksDBException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+
+    final Path folder;
+    final RocksSettings settings;
+
+    private final StampedLock gate = new StampedLock();
+    private @Nullable RocksDB rocks;
+    private boolean closed;
+    private volatile @Nullable DamagedIndexException damage;
+
+    public RocksStore(Path folder, IndexOptions options) {
+        this.folder = folder;
+        this.settings = new RocksSettings(options);
+        try {
+            rocks = connect();
+        } catch (RuntimeException e) {
+            settings.close();
+            throw e;
+        }
+    }
+
+    private RocksDB connect() {
+        if (Files.exists(folder.resolve("CURRENT"))) checkManifest();
+        try {
+            try {
+                return RocksDB.open(settings.database, folder.toString());
+            } catch (RocksDBException e) {
+                if (!isDiskFull(e) || !Files.exists(folder.resolve("CURRENT"))) throw e;
+                LOG.warn("The disk is full. The index in {} answers, but saves nothing until there is room.", folder);
+                return RocksDB.openReadOnly(settings.database, folder.toString());
+            }
+        } catch (RocksDBException e) {
+            throw translate(e);
+        }
+    }
+
+    private void checkManifest() {
+        if (RocksManifest.cutOffTornEnd(folder))
+            LOG.warn("Cut off the last write to the index in {}: it was unfinished, as after a power loss.", folder);
+        if (!RocksManifest.canBeOpened(folder))
+            throw remember(
+                    new DamagedIndexException("the manifest of the index in " + folder + " is missing or damaged"));
+    }
+
+    public <T> T call(Call<T> call) {
+        long stamp = gate.readLock();
+        try {
+            if (closed) throw new IndexClosedException();
+            requireSound();
+            if (rocks == null)
+                throw new UncheckedIOException(new IOException("the index in " + folder + " could not be reopened"));
+            return call.on(rocks);
+        } catch (RocksDBException e) {
+            throw translate(e);
+        } catch (DamagedIndexException e) {
+            throw remember(e);
+        } finally {
+            gate.unlockRead(stamp);
+        }
+    }
+
+    @Override
+    public Path folder() {
+        return folder;
+    }
+
+    @Override
+    public <T> T get(byte[] key, Decoder<T> decoder) {
+        return call(open -> decoder.decode(open.get(settings.reads, key)));
+    }
+
+    @Override
+    public <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan) {
+        return call(open -> {
+            try (RocksIterator iterator = open.newIterator(cache == Cache.FILL ? settings.reads : settings.scans)) {
+                iterator.seek(firstKey);
+                return scan.over(new Iterated(iterator));
+            }
+        });
+    }
+
+    private record Iterated(RocksIterator iterator) implements Entries {
+        @Override
+        public byte @Nullable [] key() throws RocksDBException {
+            if (iterator.isValid()) return iterator.key();
+            iterator.status();
+            return null;
+        }
+
+        @Override
+        public byte[] value() {
+            return iterator.value();
+        }
+
+        @Override
+        public void next() {
+            iterator.next();
+        }
+    }
+
+    @Override
+    public void discardNewFiles() {
+        IndexFolder.emptyStaging(folder);
+    }
+
+    @Override
+    public SortedFile newFile(String name) {
+        return new SstFile(IndexFolder.staging(folder).resolve(name), settings.newFiles, settings.database);
+    }
+
+    @Override
+    public SortedFile newPostingsFile(String name) {
+        return new SstFile(IndexFolder.staging(folder).resolve(name), settings.newFiles, settings.freshPostings);
+    }
+
+    @Override
+    public void limitCompaction(long bytesPerSecond) {
+        settings.limitCompaction(bytesPerSecond);
+    }
+
+    @Override
+    public void verify(LongConsumer throttle) {
+        new IndexScrubber(this).verifyFiles(throttle);
+    }
+
+    @Override
+    public void ingest(List<String> files) {
+        call(open -> {
+            try {
+                open.ingestExternalFile(files, settings.ingestion);
+                return true;
+            } catch (RocksDBException e) {
+                if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) throw e;
+                throw new UncheckedIOException(new IOException(e.getMessage(), e));
+            }
+        });
+    }
+
+    @Override
+    public int uncompactedFiles() {
+        try {
+            return Integer.parseInt(call(open -> open.getProperty("rocksdb.num-files-at-level0")));
+        } catch (UncheckedIOException | DamagedIndexException e) {
+            return 0;
+        }
+    }
+
+    @Override
+    public <T> T reopen(byte[] key, Decoder<T> check) {
+        long stamp = gate.writeLock();
+        try {
+            if (closed) throw new IndexClosedException();
+            disconnect();
+            rocks = connect();
+            return check.decode(rocks.get(key));
+        } catch (RocksDBException e) {
+            throw translate(e);
+        } catch (DamagedIndexException e) {
+            throw remember(e);
+        } finally {
+            gate.unlockWrite(stamp);
+        }
+    }
+
+    /** A shortage passes and a rebuild would not help it. Anything else, an unreadable file too, counts as damage. */
+    private RuntimeException translate(RocksDBException e) {
+        String message = "the index in " + folder + ": " + e.getMessage();
+        return isEnvironmental(e)
+                ? new UncheckedIOException(new IOException(message, e))
+                : remember(new DamagedIndexException(message, e));
+    }
+
+    private static boolean isEnvironmental(RocksDBException e) {
+        return isDiskFull(e)
+                || says(e, "Too many open files")
+                || says(e, "Cannot allocate memory")
+                || says(e, "lock hold by current process")
+                || says(e, "While lock file");
+    }
+
+    private static boolean isDiskFull(RocksDBException e) {
+        Status status = e.getStatus();
+        return (status != null && status.getSubCode() == Status.SubCode.NoSpace)
+                || says(e, "No space left")
+                || says(e, "quota exceeded");
+    }
+
+    private static boolean says(RocksDBException e, String text) {
+        return String.valueOf(e.getMessage()).contains(text);
+    }
+
+    @Override
+    public DamagedIndexException remember(DamagedIndexException found) {
+        if (damage == null) damage = found;
+        return found;
+    }
+
+    @Override
+    public @Nullable DamagedIndexException damage() {
+        return damage;
+    }
+
+    private void disconnect() {
+        if (rocks != null) rocks.close();
+        rocks = null;
+    }
+
+    @Override
+    public void close() {
+        long stamp = gate.writeLock();
+        try {
+            closed = true;
+            disconnect();
+            settings.close();
+        } finally {
+            gate.unlockWrite(stamp);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.kestrel.index.rocks;
+
+import java.util.List;
+import org.rocksdb.RocksDBException;
+
+/** A file to be ingested, written in the order of its keys. It exists only if something was written to it. */
+public interface SortedFile extends AutoCloseable {
+    /** Replaces the key's value. */
+    void put(byte[] key, byte[] value) throws RocksDBException;
+
+    /** Joins the bytes to the end of the key's value. */
+    void append(byte[] key, byte[] value) throws RocksDBException;
+
+    /** Syncs the file and adds it to the list, unless it is empty. */
+    void finish(List<String> finished) throws RocksDBException;
+
+    @Override
+    void close();
+}

@@ -1,0 +1,209 @@
+package io.kestrel.log.batch;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.log.io.Bytes;
+import io.kestrel.model.StoredEvent;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+
+/**
+ * Appends that commit together: the payload of one Raft entry. Immutable.
+ *
+ * <pre>
+ * hash:16 version:4 eventCount:4 previousHash:16 firstPosition:8 term:8 timestamp:8 {@link EventRecord}*
+ * </pre>
+ *
+ * The hash covers everything after itself.
+ */
+public final class Batch {
+    public static final int HEADER_BYTES = 64;
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int HASH = 0;
+    private static final int VERSION = 16;
+    private static final int EVENT_COUNT = 20;
+    private static final int PREVIOUS_HASH = 24;
+    private static final int FIRST_POSITION = 40;
+    private static final int TERM = 48;
+    private static final int TIMESTAMP = 56;
+
+    /** Sees names as UTF-8 slices, in log order: an append's key, then each of its events' type and tags. */
+    public interface Visitor {
+        void key(long firstPosition, long lastPosition, byte[] bytes, int offset, int length);
+
+        /** Called once for each event, before its tags. */
+        void type(long position, byte[] bytes, int offset, int length);
+
+        void tag(long position, byte[] bytes, int offset, int length);
+    }
+
+    private final byte[] bytes;
+    private final int[] eventOffsets;
+
+    private Batch(byte[] bytes, int[] eventOffsets) {
+        this.bytes = bytes;
+        this.eventOffsets = eventOffsets;
+    }
+
+    /** Gives the appends their positions. If the clock went back, the batch takes the time of {@code previous}. */
+    public static Batch seal(ChainHead previous, long term, long timestampMillis, List<EncodedAppend> appends) {
+        check(!appends.isEmpty(), "a batch has at least one append");
+        int size = HEADER_BYTES;
+        int eventCount = 0;
+        for (EncodedAppend append : appends) {
+            size = Math.addExact(size, append.sizeBytes());
+            eventCount += append.eventCount();
+        }
+        byte[] bytes = new byte[size];
+        int at = HEADER_BYTES;
+        for (EncodedAppend append : appends) {
+            append.copyTo(bytes, at);
+            at += append.sizeBytes();
+        }
+
+        long first = previous.position() + 1;
+        long timestamp = Math.max(timestampMillis, previous.timestampMillis());
+        int[] offsets = locateEvents(bytes, eventCount);
+        for (int i = 0; i < eventCount; i++) EventRecord.stamp(bytes, offsets[i], first + i, timestamp);
+
+        Bytes.putInt(bytes, VERSION, FORMAT_VERSION);
+        Bytes.putInt(bytes, EVENT_COUNT, eventCount);
+        putHash(bytes, PREVIOUS_HASH, previous.hash());
+        Bytes.putLong(bytes, FIRST_POSITION, first);
+        Bytes.putLong(bytes, TERM, term);
+        Bytes.putLong(bytes, TIMESTAMP, timestamp);
+        putHash(bytes, HASH, digest(bytes));
+        return new Batch(bytes, offsets);
+    }
+
+    /**
+     * Takes the array over, and checks its layout and its hash.
+     *
+     * @throws MalformedBatchException if either is wrong
+     */
+    public static Batch parse(byte[] bytes) {
+        Batch batch = parseChecksummed(bytes);
+        if (!digest(bytes).equals(batch.hash())) throw new MalformedBatchException("the hash does not match");
+        return batch;
+    }
+
+    /** Like {@link #parse} but for the hash, for bytes that a checksum has just vouched for. */
+    public static Batch parseChecksummed(byte[] bytes) {
+        if (bytes.length < HEADER_BYTES) throw new MalformedBatchException("shorter than a header");
+        int version = Bytes.getInt(bytes, VERSION);
+        if (version > EntryFormat.NEWEST && digest(bytes).equals(getHash(bytes, HASH)))
+            throw new NewerFormatException("a batch of events", version, EntryFormat.NEWEST);
+        if (version != FORMAT_VERSION) throw new MalformedBatchException("unknown format version " + version);
+        int eventCount = Bytes.getInt(bytes, EVENT_COUNT);
+        long first = Bytes.getLong(bytes, FIRST_POSITION);
+        if (eventCount < 1 || eventCount > bytes.length / EventRecord.HEADER_BYTES) {
+            throw new MalformedBatchException("impossible event count " + eventCount);
+        }
+        if (first < 1 || first > Long.MAX_VALUE - eventCount) {
+            throw new MalformedBatchException("impossible position " + first);
+        }
+        return new Batch(bytes, locateEvents(bytes, eventCount));
+    }
+
+    /** The bytes themselves. They must not be changed. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public long firstPosition() {
+        return Bytes.getLong(bytes, FIRST_POSITION);
+    }
+
+    public long lastPosition() {
+        return firstPosition() + eventOffsets.length - 1;
+    }
+
+    public int eventCount() {
+        return eventOffsets.length;
+    }
+
+    public long term() {
+        return Bytes.getLong(bytes, TERM);
+    }
+
+    public long timestampMillis() {
+        return Bytes.getLong(bytes, TIMESTAMP);
+    }
+
+    public ChainHash hash() {
+        return getHash(bytes, HASH);
+    }
+
+    public ChainHash previousHash() {
+        return getHash(bytes, PREVIOUS_HASH);
+    }
+
+    /** The head of a history that ends with this batch. */
+    public ChainHead head() {
+        return new ChainHead(lastPosition(), hash(), timestampMillis());
+    }
+
+    public StoredEvent event(long position) {
+        return EventRecord.decode(bytes, offsetOf(position), position);
+    }
+
+    public int offsetOf(long position) {
+        long first = firstPosition();
+        check(
+                position >= first && position <= lastPosition(),
+                "position %d is not in the batch at %d",
+                position,
+                first);
+        return eventOffsets[(int) (position - first)];
+    }
+
+    /** Allocates nothing for each event. */
+    public void scan(Visitor visitor) {
+        var reader = new FieldReader(bytes);
+        long position = firstPosition();
+        for (int offset : eventOffsets) EventRecord.scan(bytes, offset, position++, reader, visitor);
+    }
+
+    public int offsetOfEvent(int number) {
+        return eventOffsets[number];
+    }
+
+    @Override
+    public String toString() {
+        return "batch " + firstPosition() + ".." + lastPosition() + " of term " + term();
+    }
+
+    private static int[] locateEvents(byte[] bytes, int eventCount) {
+        int[] offsets = new int[eventCount];
+        int at = HEADER_BYTES;
+        for (int i = 0; i < eventCount; i++) {
+            if (!EventRecord.fits(bytes, at, bytes.length))
+                throw new MalformedBatchException("event " + i + " is cut off");
+            offsets[i] = at;
+            at += EventRecord.length(bytes, at);
+        }
+        if (at != bytes.length) throw new MalformedBatchException("bytes follow the last event");
+        return offsets;
+    }
+
+    private static ChainHash digest(byte[] bytes) {
+        try {
+            var sha = MessageDigest.getInstance("SHA-256");
+            sha.update(bytes, VERSION, bytes.length - VERSION);
+            return getHash(sha.digest(), 0);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    private static ChainHash getHash(byte[] bytes, int at) {
+        return new ChainHash(Bytes.getLong(bytes, at), Bytes.getLong(bytes, at + Long.BYTES));
+    }
+
+    private static void putHash(byte[] bytes, int at, ChainHash hash) {
+        Bytes.putLong(bytes, at, hash.high());
+        Bytes.putLong(bytes, at + Long.BYTES, hash.low());
+    }
+}

@@ -1,0 +1,22 @@
+package io.kestrel.log.batch;
+
+import io.kestrel.log.io.Bytes;
+
+/**
+ * The one number for the format of log entries. Every release reads all formats from {@link #OLDEST} to its own newest.
+ * A cluster writes a format only once all its voters can read it.
+ */
+public final class EntryFormat {
+    public static final int OLDEST = 1;
+    public static final int NEWEST = 1;
+
+    /** In every format a batch begins with a hash of all that follows, and then this number. */
+    private static final int OFFSET = 16;
+
+    private EntryFormat() {}
+
+    /** The format that these bytes claim. It does not check them. */
+    public static int ofBatch(byte[] batch) {
+        return batch.length < OFFSET + Integer.BYTES ? OLDEST : Bytes.getInt(batch, OFFSET);
+    }
+}

@@ -1,0 +1,51 @@
+package io.kestrel.log.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/** Sectors that the disk cannot read. To the log they are damage like any other, as long as they are few. */
+public final class BadSectors {
+    /** What the page cache reads and writes at once, whatever the device's own sectors are. */
+    public static final int BYTES = 4096;
+
+    /** More than this in one segment, or rewritten since the node started, and the disk is dying. */
+    public static final int MOST = 64;
+
+    private BadSectors() {}
+
+    /** Like {@link Disk#read}, but leaves out what cannot be read. */
+    static void readAround(FileChannel file, long offset, byte[] target) throws IOException {
+        try {
+            Disk.read(file, offset, target, 0);
+        } catch (IOException e) {
+            if (!Disk.isUnreadable(e)) throw e;
+            for (int done = 0, length; done < target.length; done += length) {
+                length = (int) Math.min(target.length - done, BYTES - (offset + done) % BYTES);
+                tryRead(file, ByteBuffer.wrap(target, done, length), offset + done);
+            }
+        }
+    }
+
+    /**
+     * Fills the bad sectors that this range touches with zeros. A disk replaces a sector that is written whole, but to
+     * write a part of one the kernel would first have to read it.
+     */
+    public static void clear(FileChannel file, long from, long to) throws IOException {
+        long size = file.size();
+        for (long at = from - from % BYTES; at < Math.min(to, size); at += BYTES) {
+            if (!tryRead(file, ByteBuffer.allocate(1), at)) Disk.writeZeros(file, at, Math.min(at + BYTES, size));
+        }
+    }
+
+    /** Reads within one sector, and returns false if that is bad. */
+    public static boolean tryRead(FileChannel file, ByteBuffer target, long offset) throws IOException {
+        try {
+            file.read(target, offset);
+            return true;
+        } catch (IOException e) {
+            if (Disk.isUnreadable(e)) return false;
+            throw e;
+        }
+    }
+}

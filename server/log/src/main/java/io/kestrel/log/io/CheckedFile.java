@@ -1,0 +1,152 @@
+package io.kestrel.log.io;
+
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small file that is checksummed, versioned and replaced as a whole: after a crash it holds the old content or
+ * the new. Its layout is {@code checksum:4 version:4 content}.
+ */
+public final class CheckedFile {
+    private static final int HEADER_BYTES = 8;
+
+    private final Path file;
+    private final int version;
+
+    /** The content last read or written. */
+    private byte @Nullable [] known;
+
+    public CheckedFile(Path file, int version) {
+        this.file = file.toAbsolutePath();
+        this.version = version;
+    }
+
+    /**
+     * Empty if there is no such file.
+     *
+     * @throws DamagedFileException if it fails its checksum
+     * @throws StartupException if another version of Kestrel wrote it
+     */
+    public synchronized Optional<byte[]> read() {
+        byte[] bytes;
+        try {
+            bytes = Files.readAllBytes(file);
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            if (Disk.isUnreadable(e)) throw new DamagedFileException(file);
+            throw new UncheckedIOException("cannot read " + file, e);
+        }
+        if (!isIntact(bytes)) throw new DamagedFileException(file);
+        int found = Bytes.getInt(bytes, Integer.BYTES);
+        if (found != version) {
+            throw new StartupException(
+                    "%s has format version %d, but this Kestrel reads version %d. Run the release that wrote it."
+                            .formatted(file, found, version));
+        }
+        known = Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+        return Optional.of(known);
+    }
+
+    /** Returns once the new content would survive a power loss. */
+    public synchronized void write(byte[] content) {
+
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        try {
+            try (var channel = Disk.openForWriting(draft)) {
+                channel.truncate(0);
+                Disk.write(channel, 0, encode(content));
+                Disk.syncOnce(() -> channel.force(true));
+            }
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
+            known = content;
+            Disk.syncOnce(() -> Disk.syncDirectory(directory()));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + file, e);
+        }
+    }
+
+    /**
+     * Much quicker than {@link #write} on a busy disk, because it changes no name or size. But a power loss meanwhile can
+     * leave the file damaged, so it suits only content of which there is a second copy.
+     */
+    public synchronized void overwrite(byte[] content) {
+        byte[] bytes = encode(content);
+        try {
+            if (!Files.exists(file) || Files.size(file) != bytes.length) {
+                write(content);
+                return;
+            }
+            try (var channel = Disk.openForWriting(file)) {
+                Disk.write(channel, 0, bytes);
+                known = content;
+                Disk.syncOnce(() -> channel.force(false));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + file, e);
+        }
+    }
+
+    /** Moves the file into the folder {@code damaged} beside it, and returns where it now is. */
+    public synchronized Path setAside() {
+        known = null;
+        try {
+            return new Quarantine(directory()).move(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot set aside " + file, e);
+        }
+    }
+
+    /** If the file no longer holds what was last read or written, puts that back, and says so. */
+    public synchronized Optional<String> mend() {
+        byte[] expected = known;
+        if (expected == null) return Optional.empty();
+        try {
+            if (holds(encode(expected))) return Optional.empty();
+            new Quarantine(directory()).copy(file, 0, Long.MAX_VALUE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot check " + file, e);
+        }
+        write(expected);
+        return Optional.of(file + " was damaged or missing, and has been written again");
+    }
+
+    /** Whether these are the bytes of a checked file, of whatever version. */
+    public static boolean isIntact(byte[] bytes) {
+        return bytes.length >= HEADER_BYTES
+                && Bytes.getInt(bytes, 0) == Bytes.checksum(bytes, Integer.BYTES, bytes.length);
+    }
+
+    private boolean holds(byte[] bytes) throws IOException {
+        try {
+            return Arrays.equals(Files.readAllBytes(file), bytes);
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
+            throw e;
+        }
+    }
+
+    private byte[] encode(byte[] content) {
+        byte[] bytes = ByteBuffer.allocate(HEADER_BYTES + content.length)
+                .putInt(0)
+                .putInt(version)
+                .put(content)
+                .array();
+        Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, bytes.length));
+        return bytes;
+    }
+
+    private Path directory() {
+        return Objects.requireNonNull(file.getParent());
+    }
+}

@@ -1,0 +1,111 @@
+package io.kestrel.log.io;
+
+import java.io.IOException;
+import java.io.SyncFailedException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** File operations that are easy to get subtly wrong. */
+public final class Disk {
+    /** The JDK copies through a direct buffer as large as the call, and keeps it for the life of the thread. */
+    private static final int MAX_CALL_BYTES = 256 << 10;
+
+    private static final ByteBuffer ZEROS =
+            ByteBuffer.allocateDirect(MAX_CALL_BYTES).asReadOnlyBuffer();
+
+    public interface Action {
+        void run() throws IOException;
+    }
+
+    private Disk() {}
+
+    /** Makes the creation, renaming and removal of files in {@code directory} survive a power loss. */
+    public static void syncDirectory(Path directory) throws IOException {
+        try (var channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Creates the folder and any missing parents, so that they survive a power loss. */
+    public static void createDirectory(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent == null || Files.isDirectory(directory)) return;
+        createDirectory(parent);
+        Files.createDirectories(directory);
+        syncDirectory(parent);
+    }
+
+    /** Deletes the folder and all that it holds, if it exists. Nothing is synced. */
+    public static void deleteTree(Path root) throws IOException {
+        if (!Files.exists(root)) return;
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+        }
+    }
+
+    /** The JDK has no exception for ENOSPC or EDQUOT, so their messages have to do. */
+    public static boolean isFull(IOException failure) {
+        String message = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
+        return message.contains("no space") || message.contains("quota");
+    }
+
+    /** Nor for EIO, which from a read means a bad sector. */
+    public static boolean isUnreadable(IOException failure) {
+        return String.valueOf(failure.getMessage()).contains("Input/output error");
+    }
+
+    /** Returns false if the action failed because the disk is full. */
+    public static boolean unlessFull(Action action) throws IOException {
+        try {
+            action.run();
+            return true;
+        } catch (IOException e) {
+            if (isFull(e)) return false;
+            throw e;
+        }
+    }
+
+    public static void writeZeros(FileChannel file, long from, long to) throws IOException {
+        for (long at = from; at < to; ) at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
+    }
+
+    /** Whatever its cause, a failed sync must not pass for a full disk, after which work is tried again. */
+    public static void syncOnce(Action sync) throws IOException {
+        try {
+            sync.run();
+        } catch (IOException e) {
+            var failed = new SyncFailedException("a sync failed");
+            failed.initCause(e);
+            throw failed;
+        }
+    }
+
+    public static FileChannel openForWriting(Path file) throws IOException {
+        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    /** Fills {@code target} from {@code from} on, and returns how much of it is filled: less if the file ends. */
+    public static int read(FileChannel file, long offset, byte[] target, int from) throws IOException {
+        int filled = from;
+        while (filled < target.length) {
+            var part = ByteBuffer.wrap(target, filled, Math.min(MAX_CALL_BYTES, target.length - filled));
+            int read = file.read(part, offset + filled - from);
+            if (read < 0) break;
+            filled += read;
+        }
+        return filled;
+    }
+
+    public static void write(FileChannel file, long offset, byte[] bytes) throws IOException {
+        for (int done = 0; done < bytes.length; ) {
+            done += file.write(
+                    ByteBuffer.wrap(bytes, done, Math.min(MAX_CALL_BYTES, bytes.length - done)), offset + done);
+        }
+    }
+}

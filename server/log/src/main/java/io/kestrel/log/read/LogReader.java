@@ -1,0 +1,300 @@
+package io.kestrel.log.read;
+
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.segment.DamageList;
+import io.kestrel.log.segment.LogRecord;
+import io.kestrel.log.segment.OffsetIndexFile;
+import io.kestrel.log.segment.Offsets;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentScan;
+import io.kestrel.log.segment.SegmentTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verified reads from any thread. They take no lock unless what they read fails to verify. */
+public final class LogReader {
+    private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+    private static final int TYPICAL_EVENT_BYTES = 1024;
+    private static final int MAX_UNCHECKED_BYTES = 64 << 10;
+
+    /** A read within one segment. It gives null if the bytes are not the ones asked for. */
+    private interface Attempt<T> {
+        @Nullable
+        T read(FileChannel records, Offsets offsets) throws IOException;
+    }
+
+    private enum By {
+        INDEX,
+        POSITION
+    }
+
+    /** How sure a read must be that the file is this log's, and not another with good checksums. */
+    public enum Proof {
+        /** For all that a client may be given. */
+        REQUIRED,
+        /** Waived while the segment's seal is out of reach: it takes a running replica to bring it within reach. */
+        IF_POSSIBLE,
+        NONE
+    }
+
+    public final SegmentDigestResolver digestResolver;
+    private final SegmentCatalog catalog;
+    private final SequentialReadDetector sequentialReads;
+    private final DamageList damage;
+    private final ChainHead origin;
+
+    public LogReader(
+            SegmentCatalog catalog, SequentialReadDetector sequentialReads, DamageList damage, ChainHead origin) {
+        this.catalog = catalog;
+        this.sequentialReads = sequentialReads;
+        this.damage = damage;
+        this.origin = origin;
+        this.digestResolver = new SegmentDigestResolver(catalog, this, damage);
+    }
+
+    public Fingerprint fingerprint(long index) {
+        return fingerprint(index, Proof.IF_POSSIBLE);
+    }
+
+    public Fingerprint fingerprint(long index, Proof proof) {
+        if (index == 0) return new Fingerprint(0, 0, origin);
+        Fingerprint tip = catalog.tip();
+        if (index == tip.index()) return tip;
+        return header(index, proof).fingerprint();
+    }
+
+    public RecordHeader header(long index, Proof proof) {
+        return read(By.INDEX, index, proof, (records, offsets) -> {
+            RecordHeader header = headerAt(records, offsets.entry(index), index);
+            return header != null && offsets.vouchesFor(header) ? header : null;
+        });
+    }
+
+    public long term(long index) {
+        if (index < 1 || index > catalog.tip().index()) return 0;
+        SegmentTable table = catalog.tableInMemory(catalog.ofIndex(index).segment());
+        long term = table == null || !table.isProven() ? 0 : table.term(index);
+        if (table == null && sequentialReads.header(index) instanceof RecordHeader next && isOwn(next))
+            return next.fingerprint().term();
+        try {
+            return term != 0 ? term : fingerprint(index).term();
+        } catch (NoSuchElementException truncatedMeanwhile) {
+            return 0;
+        }
+    }
+
+    public LogRecord record(long index, Proof proof) {
+        return read(
+                By.INDEX, index, proof, (records, offsets) -> recordAt(records, offsets, offsets.entry(index), index));
+    }
+
+    /** For a reader who may well want the next record too. */
+    public LogRecord recordInOrder(long index, Proof proof) {
+        if (index <= catalog.tip().index()
+                && sequentialReads.record(index) instanceof LogRecord next
+                && isOwn(next.header())) return next;
+        List<Segment> catalogued = catalog.segments();
+        return read(By.INDEX, index, proof, (records, offsets) -> beginScanState(catalogued, records, offsets, index));
+    }
+
+    /** The record of the chained batch that holds {@code position}. */
+    public LogRecord recordHolding(long position) {
+        if (position <= catalog.tip().chain().position()
+                && sequentialReads.recordHolding(position) instanceof LogRecord next
+                && isOwn(next.header())) return next;
+        List<Segment> catalogued = catalog.segments();
+        return read(By.POSITION, position, Proof.REQUIRED, (records, offsets) -> {
+            LogRecord record = beginScanState(catalogued, records, offsets, offsets.indexReaching(position));
+            return record != null && record.holds(position) ? record : null;
+        });
+    }
+
+    /** The newest segments, whose offsets are in memory, are left to the page cache: everybody reads them. */
+    private @Nullable LogRecord beginScanState(
+            List<Segment> catalogued, FileChannel records, Offsets offsets, long index) throws IOException {
+        int offset = offsets.entry(index);
+        LogRecord record = recordAt(records, offsets, offset, index);
+        if (record != null && offsets instanceof OffsetIndexFile old)
+            sequentialReads.begin(catalogued, old.segment(), record, offset);
+        return record;
+    }
+
+    /** A verified {@link EventRecord}, at the start of the array. */
+    public byte[] eventRecord(long position) {
+        return read(
+                By.POSITION,
+                position,
+                Proof.REQUIRED,
+                (records, offsets) -> eventAt(records, offsets.event(position), position));
+    }
+
+    public static @Nullable RecordHeader headerAt(FileChannel records, int offset, long index) throws IOException {
+        byte[] bytes = new byte[RecordHeader.BYTES];
+        if (offset < 0 || Disk.read(records, offset, bytes, 0) < bytes.length) return null;
+        RecordHeader header = RecordHeader.decode(bytes, 0, offset);
+        return header != null && header.index() == index ? header : null;
+    }
+
+    private static @Nullable LogRecord recordAt(FileChannel records, Offsets offsets, int offset, long index)
+            throws IOException {
+        RecordHeader header = headerAt(records, offset, index);
+        if (header == null || !offsets.vouchesFor(header)) return null;
+        if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
+        byte[] payload = new byte[header.payloadBytes()];
+        int read = Disk.read(records, (long) offset + RecordHeader.BYTES, payload, 0);
+        return read < payload.length ? null : LogRecord.verified(header, payload);
+    }
+
+    private static byte @Nullable [] eventAt(FileChannel records, Offsets.Extent extent, long position)
+            throws IOException {
+        if (extent.offset() < 0) return null;
+        long gap = (long) extent.nextOffset() - extent.offset();
+        boolean gapIsUseful = gap > EventRecord.HEADER_BYTES && gap <= MAX_UNCHECKED_BYTES;
+        byte[] bytes = new byte[gapIsUseful ? (int) gap : TYPICAL_EVENT_BYTES];
+        int read = Disk.read(records, extent.offset(), bytes, 0);
+        if (EventRecord.checksum(bytes, 0) != extent.checksum()) return null;
+        int length = EventRecord.length(bytes, 0);
+        if (length > read) {
+            if (length > records.size() - extent.offset()) return null;
+            bytes = Arrays.copyOf(bytes, length);
+            Disk.read(records, (long) extent.offset() + read, bytes, read);
+        }
+        return EventRecord.isIntact(bytes, 0, position) ? bytes : null;
+    }
+
+    private boolean isOwn(RecordHeader header) {
+        try {
+            Attempt<RecordHeader> check = (_, offsets) -> offsets.vouchesFor(header) ? header : null;
+            return tryOnce(catalog.ofIndex(header.index()), true, check) != null;
+        } catch (IOException leftToTheOrdinaryRead) {
+            return false;
+        }
+    }
+
+    private <T> T read(By by, long wanted, Proof proof, Attempt<T> attempt) {
+        try {
+            T found = tryOnce(locate(by, wanted), proof != Proof.NONE, attempt);
+            return found != null ? found : readCarefully(by, wanted, proof, attempt);
+        } catch (DyingDiskException e) {
+            // The attempt to repair it stops the node.
+            damage.add(locate(by, wanted).segment());
+            throw unreadable(locate(by, wanted), by, wanted, "read");
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the log in " + catalog.directory, e);
+        }
+    }
+
+    /** Rules out a race with a truncation or repair, a missing seal and a bad sidecar before it calls the segment damaged. */
+    private <T> T readCarefully(By by, long wanted, Proof proof, Attempt<T> attempt) throws IOException {
+        catalog.rewriting.lock();
+        try {
+            SegmentCatalog.Span span = locate(by, wanted);
+            boolean proven = proof != Proof.NONE && digestResolver.reach(span);
+            if (!proven && proof == Proof.REQUIRED)
+                throw unreadable(span, by, wanted, "checked against what follows it");
+            T found = tryOnce(span, proven, attempt);
+            if (found == null && needsScan(span, proven)) {
+                span = locate(by, wanted);
+                rebuildOffsets(span);
+                found = tryOnce(span, proven, attempt);
+            }
+            if (found != null) return found;
+            damage.add(span.segment());
+            throw unreadable(span, by, wanted, "read");
+        } finally {
+            catalog.rewriting.unlock();
+        }
+    }
+
+    /** A table that was made before the seal was known gets a second chance, unless the segment awaits repair. */
+    private boolean needsScan(SegmentCatalog.Span span, boolean proven) {
+        SegmentTable table = catalog.tableInMemory(span.segment());
+        return table == null || (proven && !table.isProven() && !damage.has(span.segment()));
+    }
+
+    private DamagedLogException unreadable(SegmentCatalog.Span span, By by, long wanted, String how) {
+        String what = (by == By.INDEX ? "entry " : "the event at position ") + wanted + " cannot be " + how;
+        return new DamagedLogException(
+                span.segment().file(catalog.directory), span.segment().firstIndex(), what);
+    }
+
+    private void rebuildOffsets(SegmentCatalog.Span span) throws IOException {
+        var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {});
+        catalog.remember(scan.table());
+        damage.note(scan);
+        mendSidecar(scan);
+    }
+
+    public void mendSidecar(SegmentScan scan) throws IOException {
+        Segment segment = scan.table().segment();
+        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesSidecar(catalog.directory)) {
+            // A new file also leaves any bad sector behind.
+            Files.deleteIfExists(segment.sidecar(catalog.directory));
+            if (catalog.writeSidecar(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
+                damage.sidecarRebuilt();
+                LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
+            }
+        }
+        // What is open may be a file that has been replaced since.
+        catalog.files.forget(segment);
+    }
+
+    private @Nullable Offsets offsetsOf(SegmentCatalog.Span span, boolean proven) throws IOException {
+        Segment segment = span.segment();
+        SegmentTable table = catalog.tableInMemory(segment);
+        if (table != null && table.isProven()) return table;
+        if (table != null && !proven) return new Offsets.Unverified(table);
+        if (!(span.next() instanceof Segment next)) return null;
+        if (!proven)
+            return new Offsets.Unverified(new OffsetIndexFile(catalog.files.sidecar(segment), segment, next, 0));
+        return catalog.segmentDigests.at(next.firstIndex() - 1) instanceof Long seal
+                ? new OffsetIndexFile(catalog.files.sidecar(segment), segment, next, seal)
+                : null;
+    }
+
+    private <T> @Nullable T tryOnce(SegmentCatalog.Span span, boolean proven, Attempt<T> attempt) throws IOException {
+        while (true) {
+            try {
+                Offsets offsets = offsetsOf(span, proven);
+                return offsets == null ? null : attempt.read(catalog.files.records(span.segment()), offsets);
+            } catch (NoSuchFileException e) {
+                return null;
+            } catch (ClosedByInterruptException e) {
+                throw e;
+            } catch (ClosedChannelException e) {
+                // Closed to make room for another file: open it again.
+            } catch (IOException e) {
+                if (Disk.isUnreadable(e)) return null;
+                throw e;
+            }
+        }
+    }
+
+    private SegmentCatalog.Span locate(By by, long wanted) {
+        Fingerprint tip = catalog.tip();
+        long first = by == By.INDEX ? 1 : origin.position() + 1;
+        long last = by == By.INDEX ? tip.index() : tip.chain().position();
+        if (wanted < first || wanted > last) {
+            throw new NoSuchElementException("%s %d is not within the log's %d..%d".formatted(by, wanted, first, last));
+        }
+        return by == By.INDEX ? catalog.ofIndex(wanted) : catalog.ofPosition(wanted);
+    }
+}

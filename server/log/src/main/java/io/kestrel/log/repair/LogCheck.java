@@ -1,0 +1,52 @@
+package io.kestrel.log.repair;
+
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.segment.Hole;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentScan;
+import io.kestrel.log.write.DataLossMarker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The result of reading a whole log that is not in use. Nothing is changed.
+ *
+ * @param problems what is damaged or missing
+ * @param notes what is odd but harmless: the next start or read puts it right
+ */
+public record LogCheck(int segments, Fingerprint last, List<String> problems, List<String> notes) {
+    public static LogCheck of(Path directory, ChainHead origin, LongConsumer onBytesRead) throws IOException {
+        List<String> problems = new ArrayList<>();
+        List<String> notes = new ArrayList<>();
+        var tail = new TailRecovery(directory, origin);
+        ChainHead chain = origin;
+        for (int i = 0; i < tail.segments.size(); i++) {
+            Segment segment = tail.segments.get(i);
+            boolean finished = i + 1 < tail.segments.size();
+            long lastIndex = finished ? tail.segments.get(i + 1).firstIndex() - 1 : tail.tip.index();
+            var scan = SegmentScan.through(lastIndex, directory, segment, chain, onBytesRead);
+            Path file = segment.file(directory);
+            for (Hole hole : scan.holes()) {
+                problems.add("%s: entries %d to %d, from byte %d on, are damaged or missing"
+                        .formatted(file, hole.firstIndex(), hole.lastIndex(), hole.offset()));
+            }
+            if (scan.brokenAtIndex() != 0)
+                problems.add(file + ": the hash chain breaks at entry " + scan.brokenAtIndex());
+            if (finished && scan.holes().isEmpty() && !scan.matchesSidecar(directory)) {
+                notes.add(segment.sidecar(directory) + " is missing or damaged, and will be rebuilt from its segment");
+            }
+            chain = scan.chainAtEnd();
+        }
+        if (tail.losesSyncedEntries()) {
+            problems.add("%s: entries %d to %d at the end had been synced, and are damaged or missing"
+                    .formatted(directory, tail.tip.index() + 1, tail.syncedThrough));
+        }
+        if (new DataLossMarker(directory).read() != 0)
+            notes.add("this node lost synced entries, and has not been confirmed since");
+        return new LogCheck(tail.segments.size(), tail.tip, List.copyOf(problems), List.copyOf(notes));
+    }
+}

@@ -1,0 +1,294 @@
+package io.kestrel.log.repair;
+
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.io.BadSectors;
+import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.read.LogReader;
+import io.kestrel.log.read.LogReader.Proof;
+import io.kestrel.log.segment.DamageList;
+import io.kestrel.log.segment.Hole;
+import io.kestrel.log.segment.LogRecord;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentScan;
+import io.kestrel.log.write.LogWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds damage in a running log, and overwrites it in place with entries from other replicas. */
+public final class LogRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
+
+    /**
+     * One segment's state.
+     *
+     * @param brokenAtIndex the first intact entry that does not follow from the one before it, or 0
+     */
+    public record Scrubbed(long firstIndex, long lastIndex, long damagedEntries, long brokenAtIndex) {}
+
+    /** @param firstUnreadableIndex 0 if the segment is whole again */
+    public record Outcome(long repairedEntries, long firstUnreadableIndex) {}
+
+    private final SegmentCatalog catalog;
+    private final LogReader reader;
+    private final LogWriter writer;
+    private final DamageList damage;
+    private final int segmentBytes;
+    private int rewrittenSectors;
+
+    public LogRepair(SegmentCatalog catalog, LogReader reader, LogWriter writer, DamageList damage, int segmentBytes) {
+        this.catalog = catalog;
+        this.reader = reader;
+        this.writer = writer;
+        this.damage = damage;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /** The listener runs on whichever thread meets new damage, and must not block. */
+    public void onDamage(Runnable listener) {
+        damage.onDamage(listener);
+    }
+
+    /** The first indexes of the segments with known damage, lowest first. */
+    public List<Long> damagedSegments() {
+        return damage.segments();
+    }
+
+    /**
+     * An intact entry that does not follow from the intact one before it, or 0 if none has been seen. One of the two is
+     * from another history, and only other replicas can say which.
+     */
+    public long brokenAtIndex() {
+        return damage.brokenAtIndex();
+    }
+
+    public long rebuiltSidecars() {
+        return damage.rebuiltSidecars();
+    }
+
+    /** Writes the file of seals again if it has been damaged, and says so. */
+    public Optional<String> mendSegmentDigests() {
+        return catalog.segmentDigests.mend();
+    }
+
+    /** Checks the segment that holds {@code index} and mends its sidecar. {@code onBytesRead} may block to slow it. */
+    public Scrubbed scrub(long index, LongConsumer onBytesRead) {
+        Inspection found = inspect(index, onBytesRead);
+        long damaged = found.scan().holes().stream()
+                .mapToLong(hole -> hole.lastIndex() - hole.firstIndex() + 1)
+                .sum();
+        return new Scrubbed(
+                found.segment().firstIndex(),
+                found.lastIndex(),
+                damaged,
+                found.scan().brokenAtIndex());
+    }
+
+    /** Fills as many holes as {@code source} can in the segment that holds {@code index}. One thread at a time. */
+    public Outcome repair(long index, EntrySource source) {
+        damage.remove(index);
+        Inspection before = inspect(index, bytes -> {});
+        long repaired = 0;
+        for (Hole hole : before.scan().holes()) {
+            Fit fit = fitOf(before.segment(), hole, source);
+            if (fit instanceof Fit.After(Fingerprint last)) repaired += fill(before, hole, last, source);
+            if (fit instanceof Fit.Foreign) {
+                repaired += replace(before, source);
+                break;
+            }
+        }
+
+        if (repaired > 0) countRewritten(before.scan().badSectors().size());
+
+        long unreadable = 0;
+        // Deleted segments have come back as files of their own, so there may now be several to look at.
+        for (long next = before.segment().firstIndex();
+                next <= Math.min(before.lastIndex(), catalog.tip().index()); ) {
+            Inspection after = repaired == 0 ? before : inspect(next, bytes -> {});
+            if (after.scan().holes().isEmpty()) damage.remove(after.segment().firstIndex());
+            else if (unreadable == 0)
+                unreadable = after.scan().holes().getFirst().firstIndex();
+            next = after.lastIndex() + 1;
+        }
+        return new Outcome(repaired, unreadable);
+    }
+
+    /**
+     * The other side of {@link EntrySource#fetch}: as many of those entries as are readable here, stopping once they
+     * reach {@code maxBytes}.
+     */
+    public List<LogEntry> entriesFor(long firstIndex, long lastIndex, Fingerprint anchor, int maxBytes) {
+        long truncations = catalog.truncations();
+        List<LogEntry> entries = new ArrayList<>();
+        try {
+            if (lastIndex > anchor.index()
+                    || !reader.fingerprint(anchor.index()).equals(anchor)) return List.of();
+            for (long index = firstIndex, bytes = 0; index <= lastIndex && bytes < maxBytes; index++) {
+                LogRecord record = reader.record(index, Proof.IF_POSSIBLE);
+                entries.add(record.entry());
+                bytes += record.header().recordBytes();
+            }
+        } catch (DamagedLogException | NoSuchElementException e) {
+            LOG.debug("Can give only {} entries from {} on", entries.size(), firstIndex, e);
+        }
+        return catalog.truncations() == truncations ? entries : List.of();
+    }
+
+    /** Empty if that entry is damaged or absent. */
+    public Optional<Fingerprint> readableFingerprint(long index) {
+        return fingerprint(index, Proof.IF_POSSIBLE);
+    }
+
+    private Optional<Fingerprint> fingerprint(long index, Proof proof) {
+        try {
+            return Optional.of(reader.fingerprint(index, proof));
+        } catch (DamagedLogException | NoSuchElementException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void countRewritten(int sectors) {
+        rewrittenSectors += sectors;
+        if (rewrittenSectors <= BadSectors.MOST) return;
+        var dying = new DyingDiskException(
+                "More than %d unreadable sectors in %s have been rewritten since this node started"
+                        .formatted(BadSectors.MOST, catalog.directory));
+        throw new UncheckedIOException(dying.getMessage(), dying);
+    }
+
+    private record Inspection(Segment segment, long lastIndex, SegmentScan scan, long truncations) {}
+
+    /** Scans without the lock, and again if a truncation got in between. */
+    private Inspection inspect(long index, LongConsumer onBytesRead) {
+        try {
+            while (true) {
+                long truncations = truncationsOnceSettled();
+                SegmentCatalog.Span span = catalog.ofIndex(index);
+                Segment segment = span.segment();
+                long lastIndex = catalog.lastIndexOf(span);
+                reader.digestResolver.reach(span);
+                ChainHead before = fingerprint(segment.firstIndex() - 1, Proof.REQUIRED)
+                        .map(Fingerprint::chain)
+                        .orElse(null);
+                var scan = SegmentScan.of(catalog, segment, lastIndex, before, onBytesRead);
+                catalog.rewriting.lock();
+                try {
+                    if (catalog.truncations() != truncations) continue;
+                    damage.note(scan);
+                    if (span.next() != null && span.equals(catalog.ofIndex(index))) adoptOffsets(scan);
+                    return new Inspection(segment, lastIndex, scan, truncations);
+                } finally {
+                    catalog.rewriting.unlock();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot check the log in " + catalog.directory, e);
+        }
+    }
+
+    private long truncationsOnceSettled() {
+        catalog.rewriting.lock();
+        try {
+            return catalog.truncations();
+        } finally {
+            catalog.rewriting.unlock();
+        }
+    }
+
+    private void adoptOffsets(SegmentScan scan) throws IOException {
+        Segment segment = scan.table().segment();
+        if (catalog.tableInMemory(segment) != null) catalog.remember(scan.table());
+        reader.mendSidecar(scan);
+    }
+
+    /** What lies before a hole. */
+    private sealed interface Fit {
+        record After(Fingerprint last) implements Fit {}
+
+        /** Intact records, but another log's. */
+        record Foreign() implements Fit {}
+
+        record Unknown() implements Fit {}
+    }
+
+    /**
+     * Another log's shorter file looks like ours with the end cut off. So where nothing here proves the entry before a
+     * hole, the peer's entries are first followed from it to the anchor, without being written.
+     */
+    private Fit fitOf(Segment segment, Hole hole, EntrySource source) {
+        long index = hole.firstIndex() - 1;
+        if (fingerprint(index, Proof.REQUIRED).orElse(null) instanceof Fingerprint proven) return new Fit.After(proven);
+        boolean inSameFile = index >= segment.firstIndex();
+        Fingerprint before =
+                fingerprint(index, inSameFile ? Proof.NONE : Proof.IF_POSSIBLE).orElse(null);
+        if (before == null) return new Fit.Unknown();
+
+        Fingerprint anchor = anchorFor(hole);
+        Fingerprint reached = before;
+        while (reached.index() < anchor.index()) {
+            List<LogEntry> entries = source.fetch(reached.index() + 1, anchor.index(), anchor);
+            if (entries.isEmpty()) return new Fit.Unknown();
+            try {
+                for (LogEntry entry : entries)
+                    reached = LogRecord.following(reached.chain(), entry, 0)
+                            .header()
+                            .fingerprint();
+            } catch (MalformedBatchException e) {
+                return new Fit.Unknown();
+            }
+        }
+        if (reached.equals(anchor)) return new Fit.After(before);
+        if (inSameFile) return new Fit.Foreign();
+        damage.noteBreak(hole.firstIndex());
+        return new Fit.Unknown();
+    }
+
+    private long replace(Inspection inspection, EntrySource source) {
+        Hole all = Hole.allOf(inspection.segment(), inspection.lastIndex());
+        return fitOf(inspection.segment(), all, source) instanceof Fit.After(Fingerprint last)
+                ? fill(inspection, all, last, source)
+                : 0;
+    }
+
+    private long fill(Inspection inspection, Hole hole, Fingerprint before, EntrySource source) {
+        Fingerprint anchor = anchorFor(hole);
+        var patch = new HolePatch(catalog, inspection.segment(), hole, before, anchor, segmentBytes);
+        while (patch.nextIndex() <= hole.lastIndex()) {
+            List<LogEntry> entries = source.fetch(patch.nextIndex(), hole.lastIndex(), anchor);
+            catalog.rewriting.lock();
+            try {
+                if (catalog.truncations() != inspection.truncations() || !patch.write(entries)) break;
+                writer.reopenTail();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot repair the log in " + catalog.directory, e);
+            } finally {
+                catalog.rewriting.unlock();
+            }
+        }
+        return patch.nextIndex() - hole.firstIndex();
+    }
+
+    /**
+     * A readable fingerprint at or soon after the hole's end. A replica that has the same one has the very entries
+     * that were lost here, whether or not they are committed, so a repair cannot take in another history.
+     */
+    private Fingerprint anchorFor(Hole hole) {
+        for (long distance = 0; ; distance = 2 * distance + 1) {
+            Fingerprint tip = catalog.tip();
+            if (hole.lastIndex() + distance >= tip.index()) return tip;
+            Optional<Fingerprint> found = fingerprint(hole.lastIndex() + distance, Proof.REQUIRED);
+            if (found.isPresent()) return found.get();
+        }
+    }
+}

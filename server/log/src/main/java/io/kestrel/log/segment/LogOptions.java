@@ -1,0 +1,75 @@
+package io.kestrel.log.segment;
+
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import java.time.Duration;
+
+/**
+ * Sizes of a {@code SegmentLog}. All but {@code origin} may change between starts.
+ *
+ * @param segmentBytes a segment ends with the entry that takes it to this size
+ * @param openFiles how many files are kept open for reading
+ * @param prepareBytes how far the tail is filled with zeros ahead of small writes; 0 for not at all
+ * @param reserveBytes disk space held back, and given up when the disk is full so that elections can go on
+ * @param minFreeBytes with less free space than this the log has no room for appends
+ * @param origin what the first batch follows; only tests begin anywhere but {@link ChainHead#EMPTY}
+ */
+public record LogOptions(
+        int segmentBytes,
+        int openFiles,
+        int prepareBytes,
+        int reserveBytes,
+        long minFreeBytes,
+        Scrubbing scrubbing,
+        ChainHead origin) {
+    /** How fast a node rereads its files to find damage, and how long it rests after each pass over them. */
+    public record Scrubbing(long bytesPerSecond, Duration rest) {}
+
+    private static final int MAX_SEGMENT_BYTES = 1 << 30;
+
+    public LogOptions {
+        if (segmentBytes < 1 || segmentBytes > MAX_SEGMENT_BYTES) {
+            throw new IllegalArgumentException("a segment has between 1 byte and 1 GiB, not " + segmentBytes);
+        }
+        if (openFiles < 2) throw new IllegalArgumentException("the log needs 2 open files, not " + openFiles);
+    }
+
+    public static LogOptions defaults() {
+        return new LogOptions(
+                128 << 20,
+                1024,
+                256 << 10,
+                4 << 20,
+                64 << 20,
+                new Scrubbing(16 << 20, Duration.ofSeconds(5)),
+                ChainHead.EMPTY);
+    }
+
+    /** Small enough that a few appends cross every boundary. */
+    public static LogOptions tiny() {
+        return new LogOptions(4096, 8, 1024, 4096, 0, new Scrubbing(128 << 20, Duration.ofSeconds(1)), ChainHead.EMPTY);
+    }
+
+    public LogOptions withSegmentBytes(int bytes) {
+        return new LogOptions(bytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, origin);
+    }
+
+    public LogOptions withOpenFiles(int files) {
+        return new LogOptions(segmentBytes, files, prepareBytes, reserveBytes, minFreeBytes, scrubbing, origin);
+    }
+
+    public LogOptions withPrepareBytes(int bytes) {
+        return new LogOptions(segmentBytes, openFiles, bytes, reserveBytes, minFreeBytes, scrubbing, origin);
+    }
+
+    public LogOptions withScrubbing(long bytesPerSecond, Duration rest) {
+        var pace = new Scrubbing(bytesPerSecond, rest);
+        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, pace, origin);
+    }
+
+    /** The first event will be at {@code position + 1}. */
+    public LogOptions startingAfter(long position) {
+        var start = new ChainHead(position, ChainHash.ZERO, 0);
+        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, start);
+    }
+}

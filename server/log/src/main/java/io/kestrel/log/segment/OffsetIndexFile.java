@@ -1,0 +1,70 @@
+package io.kestrel.log.segment;
+
+import io.kestrel.log.io.Bytes;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+
+/**
+ * A finished segment's offsets on disk: {@code offset:4 checksum:4} for each event, then {@code offset:4 eventsThrough:4
+ * digest:4} for each entry. Checksums and digests are masked with the segment's {@linkplain SegmentDigests seal}, so another log's
+ * sidecar vouches for nothing. It needs no checksum or version of its own, because one that misleads is rebuilt.
+ */
+public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, long seal) implements Offsets {
+    static final int EVENT_BYTES = 8;
+    static final int ENTRY_BYTES = 12;
+
+    @Override
+    public int entry(long index) throws IOException {
+        return intAt(entryAt(index));
+    }
+
+    @Override
+    public boolean vouchesFor(RecordHeader header) throws IOException {
+        return intAt(entryAt(header.index()) + 2 * Integer.BYTES) == mask(header.digest(), seal);
+    }
+
+    @Override
+    public Extent event(long position) throws IOException {
+        byte[] bytes = bytesAt((position - segment.firstPosition()) * EVENT_BYTES, EVENT_BYTES + Integer.BYTES);
+        return new Extent(
+                Bytes.getInt(bytes, 0),
+                Bytes.getInt(bytes, EVENT_BYTES),
+                mask(Bytes.getInt(bytes, Integer.BYTES), seal));
+    }
+
+    @Override
+    public long indexReaching(long position) throws IOException {
+        long low = segment.firstIndex();
+        long high = next.firstIndex() - 1;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            int eventsThrough = intAt(entryAt(middle) + Integer.BYTES);
+            if (eventsThrough > position - segment.firstPosition()) high = middle;
+            else low = middle + 1;
+        }
+        return low;
+    }
+
+    /** Its own inverse. */
+    static int mask(int checksum, long seal) {
+        return checksum ^ Long.hashCode(seal);
+    }
+
+    private long entryAt(long index) {
+        long events = Math.max(0, next.firstPosition() - segment.firstPosition());
+        return events * EVENT_BYTES + (index - segment.firstIndex()) * ENTRY_BYTES;
+    }
+
+    private int intAt(long offset) throws IOException {
+        return Bytes.getInt(bytesAt(offset, Integer.BYTES), 0);
+    }
+
+    private byte[] bytesAt(long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) UNKNOWN);
+        Disk.read(file, offset, bytes, 0);
+        return bytes;
+    }
+}

@@ -1,0 +1,71 @@
+package io.kestrel.log.segment;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A bounded set of files open for reading. The one opened longest ago is closed to make room, even under a reader,
+ * who then simply asks again: that is rare, and spares every read a reference count.
+ */
+public final class OpenFiles implements Closeable {
+    private record Key(Segment segment, boolean sidecar) {}
+
+    private final Path directory;
+    private final int capacity;
+    private final Map<Key, FileChannel> open = new ConcurrentHashMap<>();
+    private final LinkedHashSet<Key> oldestFirst = new LinkedHashSet<>();
+    private boolean closed;
+
+    OpenFiles(Path directory, int capacity) {
+        this.directory = directory;
+        this.capacity = capacity;
+    }
+
+    public FileChannel records(Segment segment) throws IOException {
+        return get(new Key(segment, false));
+    }
+
+    public FileChannel sidecar(Segment segment) throws IOException {
+        return get(new Key(segment, true));
+    }
+
+    /** Call after a segment's files may have been removed or replaced. */
+    public synchronized void forget(Segment segment) throws IOException {
+        close(new Key(segment, false));
+        close(new Key(segment, true));
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        while (!oldestFirst.isEmpty()) close(oldestFirst.getFirst());
+    }
+
+    private FileChannel get(Key key) throws IOException {
+        FileChannel channel = open.get(key);
+        return channel != null && channel.isOpen() ? channel : open(key);
+    }
+
+    private synchronized FileChannel open(Key key) throws IOException {
+        if (closed) throw new IOException("the log is closed");
+        FileChannel channel = open.get(key);
+        if (channel != null && channel.isOpen()) return channel;
+        channel = FileChannel.open(
+                key.sidecar() ? key.segment().sidecar(directory) : key.segment().file(directory));
+        open.put(key, channel);
+        oldestFirst.addLast(key);
+        if (oldestFirst.size() > capacity) close(oldestFirst.getFirst());
+        return channel;
+    }
+
+    private void close(Key key) throws IOException {
+        oldestFirst.remove(key);
+        FileChannel channel = open.remove(key);
+        if (channel != null) channel.close();
+    }
+}

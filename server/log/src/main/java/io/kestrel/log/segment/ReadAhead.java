@@ -1,0 +1,181 @@
+package io.kestrel.log.segment;
+
+import io.kestrel.log.io.BadSectors;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.DyingDiskException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a segment front to back in large pieces, however small its records are. */
+public final class ReadAhead implements Closeable {
+    private static final int LEAST_DIRECT_BYTES = 256 << 10;
+    /**
+     * Pieces begin at multiples of this, which suits direct I/O with any block size. A disk that takes a millisecond to
+     * answer gives only a thousand of them a second, so they are as large as the heap can afford.
+     */
+    private static final int MAX_WINDOW_BYTES =
+            Runtime.getRuntime().maxMemory() < 1 << 30 ? LEAST_DIRECT_BYTES : 1 << 20;
+
+    private static final int ALIGNMENT = 4096;
+
+    /** Fresh native memory for each piece would cost a page fault for every 4 KiB. */
+    private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
+
+    private final FileChannel file;
+    private final boolean direct;
+    private final LongConsumer onBytesRead;
+    private final long size;
+    private final byte[] window;
+    private final NavigableSet<Long> badSectors = new TreeSet<>();
+    private long windowOffset;
+    private int windowBytes;
+
+    private ReadAhead(FileChannel file, boolean direct, LongConsumer onBytesRead) throws IOException {
+        this.file = file;
+        this.direct = direct;
+        this.onBytesRead = onBytesRead;
+        try {
+            this.size = file.size();
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+        this.window = new byte[(int) Math.min(MAX_WINDOW_BYTES, size)];
+    }
+
+    static ReadAhead of(Path segment, LongConsumer onBytesRead) throws IOException {
+        return new ReadAhead(FileChannel.open(segment), false, onBytesRead);
+    }
+
+    /** Reads the disk itself and leaves nothing in the page cache, where the file system can do that. */
+    public static ReadAhead pastTheCache(Path segment, LongConsumer onBytesRead) throws IOException {
+        if (!segment.getFileSystem().equals(FileSystems.getDefault()) || Files.size(segment) < LEAST_DIRECT_BYTES)
+            return of(segment, onBytesRead);
+        FileChannel direct = null;
+        try {
+            direct = FileChannel.open(segment, StandardOpenOption.READ, directOption());
+            // Some file systems open such a file, and refuse only to read it.
+            var in = new ReadAhead(direct, true, onBytesRead);
+            in.load(0);
+            return in;
+        } catch (IOException | UnsupportedOperationException e) {
+            if (direct != null) direct.close();
+            return of(segment, onBytesRead);
+        }
+    }
+
+    /** By name, because a Java runtime need not have it. */
+    private static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new UnsupportedOperationException(e);
+        }
+    }
+
+    long size() {
+        return size;
+    }
+
+    /** The offsets of those that have been met so far. */
+    NavigableSet<Long> badSectors() {
+        return badSectors;
+    }
+
+    public @Nullable RecordHeader headerAt(long offset) throws IOException {
+        if (touchesBadSector(offset, RecordHeader.BYTES)) return null;
+        if (available(offset) >= RecordHeader.BYTES)
+            return RecordHeader.decode(window, (int) (offset - windowOffset), offset);
+        byte[] bytes = bytesAt(offset, RecordHeader.BYTES);
+        return bytes == null ? null : RecordHeader.decode(bytes, 0, offset);
+    }
+
+    /** Null if the file ends first, or a bad sector is in the way. */
+    public byte @Nullable [] bytesAt(long offset, int length) throws IOException {
+        if (offset + length > size) return null;
+        byte[] bytes = new byte[length];
+        for (int done = 0; done < length; ) {
+            long at = offset + done;
+            if (available(at) == 0) load(at - at % window.length);
+            int part = Math.min(length - done, available(at));
+            if (part == 0) return null;
+            System.arraycopy(window, (int) (at - windowOffset), bytes, done, part);
+            done += part;
+        }
+        return touchesBadSector(offset, length) ? null : bytes;
+    }
+
+    private boolean touchesBadSector(long offset, int length) {
+        return !badSectors.isEmpty()
+                && length > 0
+                && badSectors.ceiling(offset - offset % BadSectors.BYTES) instanceof Long bad
+                && bad < offset + length;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private void load(long offset) throws IOException {
+        windowOffset = offset;
+        windowBytes = 0;
+        if (direct) {
+            // Given a heap buffer, Java 25 borrows a native one, and never frees those that it finds unaligned.
+            ByteBuffer aligned = SPARE_BUFFERS.poll();
+            if (aligned == null)
+                aligned = Arena.ofAuto().allocate(MAX_WINDOW_BYTES, ALIGNMENT).asByteBuffer();
+            // A short file has a short window, and may have grown since.
+            windowBytes = Math.min(window.length, fill(aligned.clear(), offset));
+            aligned.get(0, window, 0, windowBytes);
+            SPARE_BUFFERS.offer(aligned);
+        } else {
+            windowBytes = fill(ByteBuffer.wrap(window), offset);
+        }
+        onBytesRead.accept(windowBytes);
+    }
+
+    private int fill(ByteBuffer buffer, long offset) throws IOException {
+        try {
+            return fillAtOnce(buffer, offset);
+        } catch (IOException e) {
+            if (!Disk.isUnreadable(e)) throw e;
+        }
+        int length = (int) Math.min(buffer.capacity(), file.size() - offset);
+        for (int at = 0; at < length; at += BadSectors.BYTES) {
+            ByteBuffer sector = buffer.slice(at, Math.min(BadSectors.BYTES, buffer.capacity() - at));
+            if (!BadSectors.tryRead(file, sector, offset + at)) badSectors.add(offset + at);
+            if (badSectors.size() > BadSectors.MOST)
+                throw new DyingDiskException("More than " + BadSectors.MOST + " sectors of one segment cannot be read");
+        }
+        return length;
+    }
+
+    private int fillAtOnce(ByteBuffer buffer, long offset) throws IOException {
+        // Direct I/O refuses to begin within a block, which is where a read stops at the end of a growing file.
+        while (buffer.hasRemaining() && offset + buffer.position() < Math.min(size, file.size())) {
+            if (file.read(buffer, offset + buffer.position()) < 0) break;
+        }
+        return buffer.position();
+    }
+
+    private int available(long offset) {
+        return offset < windowOffset ? 0 : (int) Math.max(0, windowOffset + windowBytes - offset);
+    }
+}

@@ -1,0 +1,192 @@
+package io.kestrel.log.segment;
+
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PageCache;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the log's writer, readers and repairs share: which segments there are, and where the log ends. */
+public final class SegmentCatalog {
+    private static final int RECENT_TABLES = 2;
+    /** Events that are older than this when they are written come from catching up. */
+    private static final long NEWS_MILLIS = 60_000;
+
+    /** A segment and the one after it, which says where it ends; the tail has none. */
+    public record Span(Segment segment, @Nullable Segment next) {}
+
+    /** Held while bytes that readers may already see are cut or rewritten. Appends never wait for it. */
+    public final ReentrantLock rewriting = new ReentrantLock();
+
+    public final Path directory;
+    public final OpenFiles files;
+    public final SegmentDigests segmentDigests;
+
+    private volatile List<Segment> segments;
+    private volatile SegmentTable tail;
+    private volatile List<SegmentTable> recent = List.of();
+    private volatile Fingerprint tip;
+    private final Queue<Segment> unsyncedSidecars = new ConcurrentLinkedQueue<>();
+    private final Queue<Segment> notWorthCaching = new ConcurrentLinkedQueue<>();
+    private final AtomicLong truncations = new AtomicLong();
+
+    public SegmentCatalog(Path directory, int openFiles, List<Segment> segments, SegmentTable tail, Fingerprint tip) {
+        this.directory = directory;
+        this.files = new OpenFiles(directory, openFiles);
+        this.segments = List.copyOf(segments);
+        this.segmentDigests = new SegmentDigests(directory, tail.segment());
+        this.tail = tail.proven();
+        this.tip = tip;
+    }
+
+    /** Always begins with the segment of entry 1, so that if its file is gone that shows as a hole. */
+    public static List<Segment> list(Path directory, ChainHead origin) throws IOException {
+        List<Segment> found = new ArrayList<>();
+        try (Stream<Path> files = Files.list(directory)) {
+            files.forEach(file -> Segment.named(file).ifPresent(found::add));
+        }
+        found.sort(Comparator.comparingLong(Segment::firstIndex));
+        if (found.isEmpty() || found.getFirst().firstIndex() > 1) found.addFirst(new Segment(1, origin.position() + 1));
+        return found;
+    }
+
+    /** The last synced entry. */
+    public Fingerprint tip() {
+        return tip;
+    }
+
+    public void advanceTo(Fingerprint newTip) {
+        tip = newTip;
+    }
+
+    /** Changes whenever entries are dropped, so that slow work can tell that what it learnt is out of date. */
+    public long truncations() {
+        return truncations.get();
+    }
+
+    public void retreatTo(Fingerprint newTip) {
+        truncations.incrementAndGet();
+        tip = newTip;
+        segmentDigests.dropAfter(newTip.index());
+    }
+
+    public List<Segment> segments() {
+        return segments;
+    }
+
+    public SegmentTable tail() {
+        return tail;
+    }
+
+    public Span ofIndex(long index) {
+        return lastStartingBy(index, Segment::firstIndex);
+    }
+
+    public Span ofPosition(long position) {
+        return lastStartingBy(position, Segment::firstPosition);
+    }
+
+    /** The last segment needs none. */
+    public boolean isSealKnown(Span span) {
+        return !(span.next() instanceof Segment next) || segmentDigests.at(next.firstIndex() - 1) != null;
+    }
+
+    public long lastIndexOf(Span span) {
+        Segment next = span.next();
+        if (next != null) return next.firstIndex() - 1;
+        long last = tip.index();
+        Segment rolledSince = ofIndex(span.segment().firstIndex()).next();
+        return rolledSince == null ? last : rolledSince.firstIndex() - 1;
+    }
+
+    public @Nullable SegmentTable tableInMemory(Segment segment) {
+        SegmentTable last = tail;
+        if (last.segment().equals(segment)) return last;
+        for (SegmentTable table : recent) {
+            if (table.segment().equals(segment)) return table;
+        }
+        return null;
+    }
+
+    public synchronized void remember(SegmentTable table) {
+        var others = recent.stream().filter(other -> !other.segment().equals(table.segment()));
+        recent = Stream.concat(Stream.of(table), others).limit(RECENT_TABLES).toList();
+    }
+
+    public synchronized void startTail(Segment segment) {
+        if (recent.size() == RECENT_TABLES && tip.chain().timestampMillis() < System.currentTimeMillis() - NEWS_MILLIS)
+            notWorthCaching.add(recent.getLast().segment());
+        segmentDigests.add(tip.index(), SegmentDigests.of(tip.chain()));
+        remember(tail);
+        tail = new SegmentTable(segment).proven();
+        insert(segment);
+    }
+
+    /** A node that catches up writes terabytes that nobody is about to read. They would push its index out of memory. */
+    public void uncacheOldSegments() {
+        while (notWorthCaching.poll() instanceof Segment segment) PageCache.forget(segment.file(directory));
+    }
+
+    public synchronized void insert(Segment segment) {
+        List<Segment> more = new ArrayList<>(segments);
+        int at = more.size();
+        while (more.get(at - 1).firstIndex() > segment.firstIndex()) at--;
+        more.add(at, segment);
+        segments = List.copyOf(more);
+    }
+
+    public synchronized void endWith(SegmentTable table) {
+        segments = List.copyOf(segments.subList(0, segments.lastIndexOf(table.segment()) + 1));
+        tail = table.proven();
+        recent = List.of();
+    }
+
+    /** Returns false on a full disk: a sidecar can always be made later. */
+    public boolean writeSidecar(SegmentTable table, ChainHead end) throws IOException {
+        byte[] bytes = table.toSidecar(SegmentDigests.of(end));
+        return Disk.unlessFull(() -> {
+            try (var file = Disk.openForWriting(table.segment().sidecar(directory))) {
+                Disk.write(file, 0, bytes);
+                file.truncate(bytes.length);
+            }
+            unsyncedSidecars.add(table.segment());
+        });
+    }
+
+    /** Nothing waits for this. It only spares the rebuilding, and the false alarm, after a power loss. */
+    public void syncSidecars() throws IOException {
+        while (unsyncedSidecars.poll() instanceof Segment segment) {
+            try (var file = FileChannel.open(segment.sidecar(directory))) {
+                file.force(false);
+            } catch (NoSuchFileException e) {
+                // Its segment has been truncated since.
+            }
+        }
+    }
+
+    private Span lastStartingBy(long wanted, ToLongFunction<Segment> start) {
+        List<Segment> all = segments;
+        int low = 0;
+        int high = all.size() - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (start.applyAsLong(all.get(middle)) <= wanted) low = middle;
+            else high = middle - 1;
+        }
+        return new Span(all.get(low), low + 1 < all.size() ? all.get(low + 1) : null);
+    }
+}

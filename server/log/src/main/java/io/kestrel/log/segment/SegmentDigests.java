@@ -1,0 +1,139 @@
+package io.kestrel.log.segment;
+
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A digest of the chain at the end of each finished segment, by the index of its last entry. It is what tells this
+ * log's segment from another with the same name and good checksums.
+ *
+ * <p>Trust flows back from the last segment, which is compared with the other replicas': a segment's first record gives
+ * the seal of the one before. The file only saves that walk. It was written by one history, so once one of its seals has
+ * been reached by walking, all the earlier ones hold too. It ends with a <i>witness</i>, the seal of what was then the last
+ * entry, so that damage to one first record need not put all older segments out of reach.
+ */
+public final class SegmentDigests {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentDigests.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final int SEAL_BYTES = 2 * Long.BYTES;
+
+    private final CheckedFile file;
+    private final NavigableMap<Long, Long> trusted = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Long> unconfirmed = new TreeMap<>();
+    private Map.@Nullable Entry<Long, Long> witness;
+    private boolean changed;
+
+    SegmentDigests(Path directory, Segment tail) {
+        file = new CheckedFile(directory.resolve("seals"), FORMAT_VERSION);
+        try {
+            var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
+            while (in.remaining() >= 2 * SEAL_BYTES) unconfirmed.put(in.getLong(), in.getLong());
+            if (in.remaining() == SEAL_BYTES) witness = Map.entry(in.getLong(), in.getLong());
+        } catch (DamagedFileException e) {
+            changed = true;
+            LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
+        }
+        unconfirmed.tailMap(tail.firstIndex()).clear();
+    }
+
+    public static long of(ChainHead chain) {
+        return of(chain.position(), chain.hash());
+    }
+
+    static long of(long position, ChainHash hash) {
+        return hash.high() ^ position;
+    }
+
+    /** Null unless a segment is known to have ended with that entry. */
+    public @Nullable Long at(long index) {
+        return trusted.get(index);
+    }
+
+    public synchronized void add(long index, long seal) {
+        trusted.put(index, seal);
+        changed = true;
+    }
+
+    /** Returns whether the file has this seal too, in which case it is believed up to there. */
+    public synchronized boolean confirm(long index, long seal) {
+        boolean agrees = Objects.equals(unconfirmed.get(index), seal);
+        if (agrees) trusted.putAll(unconfirmed.headMap(index, true));
+        unconfirmed.tailMap(agrees ? 0 : index).clear();
+        return agrees;
+    }
+
+    /** 0 if there is none. */
+    public long witnessIndex() {
+        return witness == null ? 0 : witness.getKey();
+    }
+
+    /** Believes the file if the log still has its witness. */
+    public synchronized void confirmByWitness(ChainHead chainThere) {
+        if (witness == null || witness.getValue() != of(chainThere)) return;
+        trusted.putAll(unconfirmed);
+        unconfirmed.clear();
+    }
+
+    /** Has the next save take a later witness. */
+    public synchronized void touch() {
+        changed |= !trusted.isEmpty();
+    }
+
+    public synchronized boolean awaitConfirmation() {
+        return !unconfirmed.isEmpty();
+    }
+
+    synchronized void dropAfter(long index) {
+        trusted.tailMap(index, false).clear();
+        unconfirmed.tailMap(index, false).clear();
+    }
+
+    /** Nothing waits for this, and a full disk only puts it off. One thread at a time. */
+    public void save(Supplier<Fingerprint> tip) throws IOException {
+        byte[] content = takeChanges(tip);
+        if (content == null) return;
+        try {
+            file.write(content);
+        } catch (UncheckedIOException e) {
+            IOException cause = Objects.requireNonNull(e.getCause());
+            if (!Disk.isFull(cause)) throw cause;
+            synchronized (this) {
+                changed = true;
+            }
+        }
+    }
+
+    public Optional<String> mend() {
+        return file.mend();
+    }
+
+    /** Null if there are none, or while the file still holds seals that may turn out to be good. */
+    private synchronized byte @Nullable [] takeChanges(Supplier<Fingerprint> tip) {
+        if (!changed || awaitConfirmation()) return null;
+        changed = false;
+        Fingerprint last = tip.get();
+        Map<Long, Long> saved = trusted.headMap(last.index(), true);
+        var out = ByteBuffer.allocate((saved.size() + 1) * SEAL_BYTES);
+        for (Map.Entry<Long, Long> seal : saved.entrySet())
+            out.putLong(seal.getKey()).putLong(seal.getValue());
+        return out.putLong(last.index()).putLong(of(last.chain())).array();
+    }
+}

@@ -1,0 +1,212 @@
+package io.kestrel.log.segment;
+
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a whole segment and checks all of it: checksums, hashes and the chain. It steps over damage. */
+public final class SegmentScan {
+    private interface Opening {
+        ReadAhead open() throws IOException;
+    }
+
+    private final Segment segment;
+    private final SegmentTable table;
+    private final List<Hole> holes = new ArrayList<>();
+
+    /** Null when damage hides it. */
+    private @Nullable ChainHead chain;
+
+    /** What was written to this file, if that is still remembered. Any other header counts as damage. */
+    private @Nullable SegmentTable written;
+
+    private NavigableSet<Long> badSectors = new TreeSet<>();
+    private boolean chainIsInterrupted;
+    private long position;
+    private long offset;
+    private long syncedThrough;
+    private long brokenAtIndex;
+
+    private SegmentScan(Segment segment, @Nullable ChainHead before) {
+        this.segment = segment;
+        this.table = new SegmentTable(segment);
+        this.chain = before;
+        this.position = segment.firstPosition() - 1;
+    }
+
+    /** Scans the last segment, whose end only the file itself knows. */
+    public static SegmentScan ofTail(Path directory, Segment segment) throws IOException {
+        var scan = new SegmentScan(segment, null);
+        scan.read(() -> ReadAhead.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
+        return scan;
+    }
+
+    public static SegmentScan through(
+            long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
+            throws IOException {
+        return new SegmentScan(segment, before).readThrough(lastIndex, directory, onBytesRead);
+    }
+
+    /** Also holds the file against what the running log knows of it. Another log's is one long hole. */
+    public static SegmentScan of(
+            SegmentCatalog catalog,
+            Segment segment,
+            long lastIndex,
+            @Nullable ChainHead before,
+            LongConsumer onBytesRead)
+            throws IOException {
+        var scan = new SegmentScan(segment, before);
+        SegmentTable tail = catalog.tail();
+        if (tail.segment().equals(segment)) scan.written = tail;
+        scan.readThrough(lastIndex, catalog.directory, onBytesRead);
+        if (scan.written != null) return scan;
+
+        boolean foreign = scan.brokenAtIndex != 0 && catalog.segmentDigests.at(lastIndex) != null;
+        if (scan.chain instanceof ChainHead end
+                && catalog.segmentDigests.at(scan.table.lastIndex()) instanceof Long seal) {
+            foreign |= SegmentDigests.of(end) != seal;
+            if (!scan.chainIsInterrupted && scan.brokenAtIndex == 0) scan.table.proven();
+        }
+        if (!foreign) return scan;
+        var nothing = new SegmentScan(segment, null);
+        nothing.holes.add(Hole.allOf(segment, lastIndex));
+        return nothing;
+    }
+
+    private SegmentScan readThrough(long lastIndex, Path directory, LongConsumer onBytesRead) throws IOException {
+        // A copy in the page cache would hide damage to the disk.
+        read(() -> ReadAhead.pastTheCache(segment.file(directory), onBytesRead), lastIndex);
+        long next = table.lastIndex() + 1;
+        if (next <= lastIndex) holes.add(new Hole(next, lastIndex, offset, Hole.OPEN));
+        return this;
+    }
+
+    public SegmentTable table() {
+        return table;
+    }
+
+    public List<Hole> holes() {
+        return holes;
+    }
+
+    public NavigableSet<Long> badSectors() {
+        return badSectors;
+    }
+
+    /** Null if damage hides it. */
+    public @Nullable ChainHead chainAtEnd() {
+        return holes.isEmpty() || holes.getLast().endOffset() != Hole.OPEN ? chain : null;
+    }
+
+    /** For a finished segment without holes. */
+    public boolean matchesSidecar(Path directory) throws IOException {
+        try {
+            return Arrays.equals(
+                    table.toSidecar(SegmentDigests.of(Objects.requireNonNull(chain))),
+                    Files.readAllBytes(segment.sidecar(directory)));
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
+            throw e;
+        }
+    }
+
+    /** The highest entry that some record says had been synced. */
+    public long syncedThrough() {
+        return syncedThrough;
+    }
+
+    /** The first intact entry that does not follow from the intact one before it, or 0. */
+    public long brokenAtIndex() {
+        return brokenAtIndex;
+    }
+
+    private void read(Opening file, long lastIndex) throws IOException {
+        try (ReadAhead in = file.open()) {
+            badSectors = in.badSectors();
+            while (table.lastIndex() < lastIndex) {
+                RecordHeader header = in.headerAt(offset);
+                if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {
+                    readRecord(in, header);
+                } else if (!skipToNextHeader(in, lastIndex)) {
+                    return;
+                }
+            }
+        } catch (NoSuchFileException e) {
+            // A deleted segment is one long hole, like an empty one.
+        }
+    }
+
+    private void readRecord(ReadAhead in, RecordHeader header) throws IOException {
+        LogRecord record = verified(header, in.bytesAt(offset + RecordHeader.BYTES, header.payloadBytes()));
+        if (record == null) {
+            holes.add(new Hole(header.index(), header.index(), offset, offset + header.recordBytes()));
+        } else if (brokenAtIndex == 0 && !follows(record)) {
+            brokenAtIndex = header.index();
+        }
+        table.put(header, offset, record == null ? null : record.batch());
+        chain = header.chain();
+        position = chain.position();
+        offset += header.recordBytes();
+        syncedThrough = Math.max(syncedThrough, header.syncedThrough());
+    }
+
+    private @Nullable LogRecord verified(RecordHeader header, byte @Nullable [] payload) {
+        if (payload == null || !header.vouchesFor(payload)) return null;
+        if (!header.chained()) return new LogRecord(header, payload, null);
+        try {
+            Batch batch = Batch.parse(payload);
+            boolean belongs = batch.head().equals(header.chain()) && batch.firstPosition() > position;
+            return belongs ? new LogRecord(header, payload, batch) : null;
+        } catch (MalformedBatchException e) {
+            return null;
+        }
+    }
+
+    private boolean follows(LogRecord record) {
+        if (chain == null) return true;
+        Batch batch = record.batch();
+        return batch == null ? chain.equals(record.header().chain()) : chain.accepts(batch);
+    }
+
+    private boolean skipToNextHeader(ReadAhead in, long lastIndex) throws IOException {
+        long missing = table.lastIndex() + 1;
+        for (long at = offset + RecordHeader.BYTES; at + RecordHeader.BYTES <= in.size(); at++) {
+            RecordHeader next = in.headerAt(at);
+            if (next == null || next.index() <= missing || next.index() > lastIndex || !isPlausible(next, at)) continue;
+            holes.add(new Hole(missing, next.index() - 1, offset, at));
+            for (long index = missing; index < next.index(); index++)
+                table.putUnknown(index, next.chain().position());
+            chain = null;
+            chainIsInterrupted = true;
+            offset = at;
+            return true;
+        }
+        return false;
+    }
+
+    /** A file has room for only so many entries and events, whatever a header with a good checksum claims. */
+    private boolean isPlausible(RecordHeader header, long at) {
+        long end = at + header.recordBytes();
+        long events = header.chain().position() - segment.firstPosition() + 1;
+        return end <= Integer.MAX_VALUE
+                && (written == null || written.entry(header.index()) == Offsets.UNKNOWN || written.vouchesFor(header))
+                && header.index() - segment.firstIndex() <= at / RecordHeader.BYTES
+                && header.syncedThrough() < header.index()
+                && header.chain().position() >= position
+                && events <= end / EventRecord.HEADER_BYTES;
+    }
+}

@@ -1,0 +1,224 @@
+package io.kestrel.log.write;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.Quarantine;
+import io.kestrel.log.read.LogReader;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.LogRecord;
+import io.kestrel.log.segment.Offsets;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentScan;
+import io.kestrel.log.segment.SegmentTable;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Appends and truncates. After any failure but a full disk it refuses all further work. */
+public final class LogWriter implements Closeable {
+    private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long IDLE = Long.MIN_VALUE;
+
+    private final SegmentCatalog catalog;
+    private final LogReader reader;
+    private final LogOptions options;
+    private final SyncMark mark;
+    private final DiskReserve room;
+    private final ActiveSegmentFile tail;
+
+    private volatile long busySinceNanos = IDLE;
+    private volatile boolean closing;
+    private volatile BooleanSupplier witnessesEveryWrite = () -> false;
+    private final AtomicBoolean tailWasRepaired = new AtomicBoolean();
+    private volatile @Nullable IOException failure;
+
+    public LogWriter(
+            SegmentCatalog catalog,
+            LogReader reader,
+            LogOptions options,
+            SyncMark mark,
+            DiskReserve room,
+            long endOffset)
+            throws IOException {
+        this.catalog = catalog;
+        this.reader = reader;
+        this.options = options;
+        this.mark = mark;
+        this.room = room;
+
+        this.tail = new ActiveSegmentFile(tailPath(), endOffset, options);
+    }
+
+    public synchronized void append(List<LogEntry> entries) {
+        List<LogRecord> records = toRecords(entries);
+        guarded(() -> {
+            if (tailWasRepaired.getAndSet(false)) tail.switchTo(tailPath(), tail.endOffset());
+            for (int from = 0, to; from < records.size(); from = to) {
+                if (tail.endOffset() >= options.segmentBytes()) startSegment();
+                long end = tail.endOffset();
+                for (to = from; to < records.size() && end < options.segmentBytes(); to++) {
+                    end += records.get(to).header().recordBytes();
+                }
+                writeAndSync(records.subList(from, to));
+            }
+        });
+    }
+
+    /** With {@code setAside}, the entries are kept in quarantine and count as lost. */
+    public synchronized void truncateAfter(long index, boolean setAside) {
+        check(index >= 0, "cannot truncate before the start of the log");
+        if (index >= catalog.tip().index()) return;
+        catalog.rewriting.lock();
+        try {
+            guarded(() -> truncate(index, setAside));
+        } finally {
+            catalog.rewriting.unlock();
+        }
+    }
+
+    public void witnessEveryWriteWhile(BooleanSupplier needed) {
+        witnessesEveryWrite = needed;
+    }
+
+    /** The repair may have made a new file, if the old one had been deleted. */
+    public void reopenTail() {
+        tailWasRepaired.set(true);
+    }
+
+    public void refuseFurtherWrites(IOException cause) {
+        failure = cause;
+    }
+
+    public long pendingNanos() {
+        long since = busySinceNanos;
+        return since == IDLE ? 0 : Math.max(1, System.nanoTime() - since);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (closing) return;
+        closing = true;
+        synchronized (this) {
+            try (mark;
+                    tail) {
+                if (failure != null) return;
+                mark.settle();
+                catalog.segmentDigests.touch();
+                catalog.segmentDigests.save(catalog::tip);
+            }
+        }
+    }
+
+    private List<LogRecord> toRecords(List<LogEntry> entries) {
+        Fingerprint last = catalog.tip();
+        long synced = last.index();
+        List<LogRecord> records = new ArrayList<>(entries.size());
+        for (LogEntry entry : entries) {
+            check(entry.index() == last.index() + 1, "entry %d does not follow %d", entry.index(), last.index());
+            LogRecord record = LogRecord.following(last.chain(), entry, synced);
+            records.add(record);
+            last = record.header().fingerprint();
+        }
+        return records;
+    }
+
+    private void writeAndSync(List<LogRecord> records) throws IOException {
+        long offset = tail.endOffset();
+        onceThereIsRoom(() -> tail.write(records));
+        tail.sync();
+        for (LogRecord record : records) {
+            catalog.tail().put(record.header(), offset, record.batch());
+            offset += record.header().recordBytes();
+        }
+        Fingerprint last = records.getLast().header().fingerprint();
+        mark.raiseTo(last.index());
+        // Only after the records' own sync: a mark that reached the disk first would make a tear look like damage.
+        if (witnessesEveryWrite.getAsBoolean()) {
+            for (boolean again = false; !mark.settle(); again = true) awaitRoom(again);
+        }
+        catalog.advanceTo(last);
+    }
+
+    private void startSegment() throws IOException {
+        Segment next = Segment.after(catalog.tip());
+        catalog.writeSidecar(catalog.tail(), catalog.tip().chain());
+        onceThereIsRoom(() -> tail.switchTo(next.file(catalog.directory), 0));
+        Disk.syncDirectory(catalog.directory);
+        catalog.startTail(next);
+    }
+
+    /** Works from the back and syncs each step, so that a crash at any point leaves a prefix of the log. */
+    private void truncate(long index, boolean setAside) throws IOException {
+        Path directory = catalog.directory;
+        RecordHeader last = index == 0 ? null : reader.header(index, LogReader.Proof.IF_POSSIBLE);
+        Segment keep = catalog.ofIndex(index).segment();
+        SegmentTable table = catalog.tableInMemory(keep);
+        if (table == null || !table.isProven())
+            table = SegmentScan.through(index, directory, keep, null, bytes -> {})
+                    .table();
+        long endOffset = last == null ? 0 : table.entry(index) + last.recordBytes();
+        check(last == null || table.entry(index) != Offsets.UNKNOWN, "the last entry to keep has just been read");
+
+        var quarantine = new Quarantine(directory);
+        if (setAside) new DataLossMarker(directory).write(catalog.tip().index());
+        mark.lowerTo(index);
+        catalog.retreatTo(last == null ? reader.fingerprint(0) : last.fingerprint());
+        for (Segment segment : catalog.segments().reversed()) {
+            Files.deleteIfExists(segment.sidecar(directory));
+            if (segment.equals(keep)) break;
+            if (setAside && Files.exists(segment.file(directory))) quarantine.move(segment.file(directory));
+            Files.deleteIfExists(segment.file(directory));
+            Disk.syncDirectory(directory);
+            catalog.files.forget(segment);
+        }
+        if (setAside) quarantine.copy(keep.file(directory), endOffset, Long.MAX_VALUE);
+        tail.switchTo(keep.file(directory), endOffset);
+        Disk.syncDirectory(directory);
+        tail.cutAtEnd();
+        table.truncateAfter(index);
+        catalog.endWith(table);
+        catalog.files.forget(keep);
+    }
+
+    /** Never used for a sync: after one has failed, nobody knows what the disk holds. */
+    private void onceThereIsRoom(Disk.Action write) throws IOException {
+        for (boolean again = false; !Disk.unlessFull(write); again = true) awaitRoom(again);
+    }
+
+    private void awaitRoom(boolean again) throws IOException {
+        room.ranOut();
+        if (closing) throw new IOException("the log was closed while it waited for disk space");
+        if (again) LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
+    }
+
+    private void guarded(Disk.Action action) {
+        if (failure != null) throw new UncheckedIOException("an earlier write to the log failed", failure);
+        busySinceNanos = System.nanoTime();
+        try {
+            action.run();
+        } catch (IOException e) {
+            failure = e;
+            throw new UncheckedIOException("cannot write the log in " + catalog.directory, e);
+        } finally {
+            busySinceNanos = IDLE;
+        }
+    }
+
+    private Path tailPath() {
+        return catalog.tail().segment().file(catalog.directory);
+    }
+}

@@ -1,0 +1,188 @@
+package io.kestrel.node;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.api.EventStore;
+import io.kestrel.node.commit.Appends;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.heal.Healing;
+import io.kestrel.node.heal.Incidents;
+import io.kestrel.node.heal.Resync;
+import io.kestrel.node.read.ReadIndex;
+import io.kestrel.node.read.Reads;
+import io.kestrel.node.read.Subscriptions;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.state.Indexer;
+import io.kestrel.node.state.LocalState;
+import io.kestrel.node.state.Readiness;
+import io.kestrel.node.tree.ReadReplica;
+import io.kestrel.node.tree.ReplicaFile;
+import io.kestrel.node.tree.ReplicaTree;
+import io.kestrel.node.watch.CallCounters;
+import io.kestrel.node.watch.StatusCollector;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.Workers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's copy of the store at work. It puts the parts together, and takes them apart again in the opposite order. */
+final class NodeRuntime implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+
+    private final Deque<AutoCloseable> parts;
+    private final Consensus consensus;
+    private final Healing healing;
+    private final LocalState state;
+    private final EventStore store;
+    private final StatusCollector survey;
+
+    /** @param keepThroughIndex the log is first set aside from the entry after this */
+    static NodeRuntime start(
+            NodeConfig config,
+            KestrelNode.Ordering ordering,
+            Incidents incidents,
+            Resync resync,
+            long keepThroughIndex) {
+        Deque<AutoCloseable> parts = new ArrayDeque<>();
+        try {
+            return new NodeRuntime(config, ordering, incidents, resync, keepThroughIndex, parts);
+        } catch (RuntimeException failure) {
+            closeAll(parts);
+            throw failure;
+        }
+    }
+
+    private NodeRuntime(
+            NodeConfig config,
+            KestrelNode.Ordering ordering,
+            Incidents incidents,
+            Resync resync,
+            long keepThroughIndex,
+            Deque<AutoCloseable> parts) {
+        this.parts = parts;
+        NodeSize size = config.size();
+
+        PeerNetwork network = own(PeerNetwork.open(config.peer()));
+        boolean follows = config.tree().isReadReplica();
+        if (follows) ReplicaFile.inspect(config).checkHistory(network);
+        else Consensus.checkFolder(config.consensus(), network);
+        SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
+        log.backgroundFailure().thenAccept(config.onFatal());
+        log.setAsideAfter(keepThroughIndex);
+        healing = own(new Healing(config, log, network, incidents, resync));
+        consensus = own(healing.onceReadable(() -> follows
+                ? new ReadReplica(config, log, network, incidents, resync)
+                : ordering.open(config.consensus(), log, network, config.onFatal())));
+        ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
+
+        Workers workers = own(Workers.start(
+                size.workerThreads(), size.mostQueuedCalls(), new Failures(this::onDamage), config.onFatal()));
+        AppliedLog applied = new AppliedLog(log, bootHead, consensus::durableIndex, size.recentBytes());
+        IndexedLog indexed = new IndexedLog(workers.deadlines(), workers.answers());
+        Indexer indexer = own(new Indexer(
+                config.folder().resolve("index"),
+                size.index(),
+                size.log().origin(),
+                applied,
+                indexed,
+                consensus::confirmed,
+                workers.failures(),
+                config.onFatal()));
+        Readiness readiness = new Readiness(
+                () -> consensus.confirmed() && healing.isAgreed(), consensus::entriesBehind, applied, indexed);
+        state = new LocalState(log, applied, indexer, indexed, readiness);
+
+        ReadIndex readIndex = new ReadIndex(config.id(), consensus, network, applied, workers.deadlines());
+        Appends appends =
+                own(new Appends(size.commit(), config.clock(), consensus, network, state, readIndex, workers));
+        Reads reads = new Reads(readiness, applied, indexed, readIndex, workers.reads(), workers.failures());
+        Subscriptions subscriptions = own(new Subscriptions(
+                readiness,
+                applied,
+                indexed,
+                workers.reads(),
+                workers.failures(),
+                size.subscriptionPace(),
+                config.onFatal()));
+        ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
+        CallCounters traffic = new CallCounters();
+        store = new NodeStore(
+                appends,
+                reads,
+                subscriptions,
+                consensus,
+                new StatusReport(
+                        config.id(),
+                        consensus,
+                        tree,
+                        healing,
+                        state,
+                        appends,
+                        subscriptions,
+                        traffic,
+                        CatchUpGauge.of(state, readIndex)),
+                traffic);
+        survey = new StatusCollector(network, store::status);
+
+        indexer.start();
+        consensus.start(new Applier(state, appends, tree));
+        healing.watch(consensus, indexer);
+    }
+
+    EventStore store() {
+        return store;
+    }
+
+    StatusCollector survey() {
+        return survey;
+    }
+
+    Consensus consensus() {
+        return consensus;
+    }
+
+    Healing healing() {
+        return healing;
+    }
+
+    LocalState state() {
+        return state;
+    }
+
+    /** A polite stop: refuses new calls, hands leadership over, and answers every call in progress. */
+    @Override
+    public synchronized void close() {
+        state.readiness().stop();
+        if (parts.remove(consensus)) parts.addFirst(consensus);
+        closeAll(parts);
+    }
+
+    private void onDamage(RuntimeException damage) {
+        if (damage instanceof DamagedIndexException) state.indexer().rebuild(String.valueOf(damage.getMessage()));
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.addFirst(part);
+        return part;
+    }
+
+    static void closeAll(Deque<AutoCloseable> parts) {
+        while (parts.pollFirst() instanceof AutoCloseable part) {
+            try {
+                part.close();
+            } catch (Exception failure) {
+                LOG.warn(
+                        "{} did not stop cleanly. Nothing acknowledged is lost.",
+                        part.getClass().getSimpleName(),
+                        failure);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.kestrel.node.api;
+
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.model.Verification;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can ask of a node. Futures fail with a message that says what to do. */
+public interface Administration {
+    record DiskSpace(long freeBytes, long totalBytes) {}
+
+    /** Founds a new cluster of this node and its configured peers, all of which must be running on empty disks. */
+    CompletableFuture<UUID> found();
+
+    /** Completes once the new voter has caught up and counts. */
+    CompletableFuture<Void> addVoter(String id, String peerAddress);
+
+    CompletableFuture<Void> removeVoter(String id);
+
+    /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
+    CompletableFuture<Void> transferLeadership(@Nullable String id);
+
+    /**
+     * The operator's word that this node's disk holds everything it ever acknowledged. A node that knows better refuses,
+     * and says what is at stake, unless {@code acceptLoss}.
+     */
+    CompletableFuture<Void> vouch(boolean acceptLoss);
+
+    /** Reads all of this node's data now, repairs what it can, and compares its hash chain with the other voters'. */
+    CompletableFuture<Verification> verify();
+
+    /**
+     * About a megabyte of committed batches as the log holds them, beginning with the one that holds {@code position}. Blocks.
+     *
+     * @throws UnavailableException if this node is not ready, has not come so far, or finds its copy damaged
+     */
+    List<byte[]> batches(Position position);
+
+    /** This node's status, and then that of each other member that answers within a moment. It never fails. */
+    CompletableFuture<List<NodeStatus>> survey();
+
+    /** Of the volume that holds the data folder; zeros if it will not say. Blocks. */
+    DiskSpace diskSpace();
+}

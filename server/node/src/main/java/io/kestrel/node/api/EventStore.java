@@ -1,0 +1,61 @@
+package io.kestrel.node.api;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node offers its front doors. Any node takes any call; it finds the leader when it needs one.
+ *
+ * <p>Requests must have passed {@code Limits} already. Methods that return a future never block, so an event loop may
+ * call them; their futures complete on the node's own threads, where callbacks must not block either. They fail only
+ * with {@link UnavailableException} or {@link InvalidRequestException}.
+ */
+public interface EventStore {
+    /** One answer for each member, by the caller's deadline. This future never fails. */
+    CompletableFuture<List<AppendResult>> append(Group group, Caller caller);
+
+    /**
+     * Answers in one piece. A selection is cut short, and says so, once the answer holds a few megabytes; the rest is
+     * read by asking again with {@code before} set just beyond the head.
+     */
+    CompletableFuture<ReadResult> read(Read read, Caller caller);
+
+    /** Fixes a head from which reads of any length can be drawn a page at a time. */
+    CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller);
+
+    CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller);
+
+    /** Completes once this node has reached {@code after}. The caller's deadline bounds only that wait. */
+    CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller);
+
+    NodeStatus status();
+
+    /**
+     * Cheap enough to ask for every ping. Pings come in a rush after a failover, and the compiler would take seconds to
+     * build all of {@link #status} into the path of every request.
+     */
+    PingResponse presence();
+
+    /** Cheap enough to ask for every request. Null until the cluster is founded. */
+    @Nullable
+    UUID history();
+
+    /** Cheap enough to ask for every request. Null while no leader is known. One that hands over names its successor. */
+    @Nullable
+    Member leader();
+
+    /** The voters, without the cost of the rest of {@link #status}. */
+    List<Member> members();
+}

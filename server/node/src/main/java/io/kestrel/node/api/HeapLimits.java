@@ -1,0 +1,38 @@
+package io.kestrel.node.api;
+
+import io.kestrel.model.UnavailableException;
+import java.time.Duration;
+
+/**
+ * How large one piece of work may be in this process. Budgets bound how much is in progress, but each must let one piece
+ * through, and a piece is held several times over on its way. From 512 MiB of heap on, none of these bounds binds.
+ */
+public final class HeapLimits {
+    private static final long BYTES = Runtime.getRuntime().maxMemory();
+
+    /**
+     * Where a page of events ends; its last one may reach beyond. A reader gets one page for each turn of a busy event
+     * loop, and on a large node must still outrun 80 MB of events a second.
+     */
+    public static final int PAGE_BYTES = Math.clamp(BYTES >> 8, 256 << 10, 2 << 20);
+
+    /** The leader of five holds an append about a dozen times: decoded, encoded, sealed, and twice for each follower. */
+    private static final long LARGEST_REQUEST_BYTES = BYTES < 400 << 20 ? BYTES / 40 : Long.MAX_VALUE;
+
+    /** gRPC holds a message whole, and more than once, before we see any of it. The least leaves room for the largest append. */
+    public static final int LARGEST_MESSAGE_BYTES = Math.clamp(BYTES / 6, 10 << 20, Integer.MAX_VALUE);
+
+    private HeapLimits() {}
+
+    public static boolean hasRoomFor(long requestBytes) {
+        return requestBytes <= LARGEST_REQUEST_BYTES;
+    }
+
+    /** The request is refused and not invalid, since a larger node may take it, or may have taken it already. */
+    public static UnavailableException tooSmall() {
+        return new UnavailableException(
+                "a node with %d MiB of heap takes requests of up to %d KiB; split this one, or raise the node's -Xmx"
+                        .formatted(BYTES >> 20, LARGEST_REQUEST_BYTES >> 10),
+                Duration.ofSeconds(1));
+    }
+}

@@ -1,0 +1,20 @@
+package io.kestrel.node.api;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+
+/** The numbers of the calls that nodes make to each other. They are part of the peer protocol, so none is ever reused. */
+public final class PeerServices {
+    public static final int APPEND = PeerNetwork.FIRST_NODE_SERVICE;
+    public static final int FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 1;
+
+    public static final int CHAIN_REPORT = PeerNetwork.FIRST_NODE_SERVICE + 8;
+    public static final int ENTRIES = PeerNetwork.FIRST_NODE_SERVICE + 9;
+
+    public static final int STATUS = PeerNetwork.FIRST_NODE_SERVICE + 16;
+    public static final int FEED = PeerNetwork.FIRST_NODE_SERVICE + 32;
+    public static final int RELAYED_APPEND = PeerNetwork.FIRST_NODE_SERVICE + 33;
+    public static final int RELAYED_FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 34;
+    public static final int CENSUS = PeerNetwork.FIRST_NODE_SERVICE + 35;
+
+    private PeerServices() {}
+}

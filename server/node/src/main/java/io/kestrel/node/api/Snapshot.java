@@ -1,0 +1,18 @@
+package io.kestrel.node.api;
+
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Selection;
+
+/** The log as of one head. It holds no resources. Its methods block on the disk and may throw {@link UnavailableException}. */
+public interface Snapshot {
+    Position head();
+
+    /** The first page of a selection: bounded in size, and {@code truncated} if more events match. */
+    Matches select(Selection selection);
+
+    /** The same for a stream. However long the search takes, it stays inside the gate only briefly. */
+    default Matches select(Selection selection, Subscription.PageGate gate) {
+        return gate.read(() -> select(selection));
+    }
+}

@@ -1,0 +1,79 @@
+package io.kestrel.node.config;
+
+import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.peer.PeerOptions;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything a node is started with.
+ *
+ * @param peer who this node is and where it listens for its peers
+ * @param consensus its data folder and its fellow voters
+ * @param tree whether it is a read replica, and how many of those it feeds
+ * @param clock stamps events. Nothing else depends on it.
+ * @param onFatal hears of a failure after which this node cannot be trusted, and must stop it at once
+ */
+public record NodeConfig(
+        PeerOptions peer,
+        ConsensusOptions consensus,
+        TreeOptions tree,
+        NodeSize size,
+        InstantSource clock,
+        Consumer<Throwable> onFatal) {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeConfig.class);
+    private static final int FATAL_EXIT_CODE = 70;
+
+    public static NodeConfig of(PeerOptions peer, ConsensusOptions consensus) {
+        return new NodeConfig(
+                peer,
+                consensus,
+                TreeOptions.VOTER,
+                NodeSize.forThisProcess(),
+                InstantSource.system(),
+                NodeConfig::halt);
+    }
+
+    public String id() {
+        return peer.self().id();
+    }
+
+    public Path folder() {
+        return consensus.directory();
+    }
+
+    public NodeConfig withConsensus(ConsensusOptions options) {
+        return new NodeConfig(peer, options, tree, size, clock, onFatal);
+    }
+
+    public NodeConfig withPeer(PeerOptions options) {
+        return new NodeConfig(options, consensus, tree, size, clock, onFatal);
+    }
+
+    public NodeConfig withTree(TreeOptions options) {
+        return new NodeConfig(peer, consensus, options, size, clock, onFatal);
+    }
+
+    public NodeConfig withSize(NodeSize newSize) {
+        return new NodeConfig(peer, consensus, tree, newSize, clock, onFatal);
+    }
+
+    public NodeConfig withClock(InstantSource newClock) {
+        return new NodeConfig(peer, consensus, tree, size, newClock, onFatal);
+    }
+
+    public NodeConfig withOnFatal(Consumer<Throwable> handler) {
+        return new NodeConfig(peer, consensus, tree, size, clock, handler);
+    }
+
+    /** No shutdown hook runs: a polite stop would go on writing to a disk, or from a state, that has just failed. */
+    private static void halt(Throwable failure) {
+        LOG.error(
+                "This node is stopping, so that it cannot give a wrong answer. Check its disk, then start it again.",
+                failure);
+        Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+    }
+}

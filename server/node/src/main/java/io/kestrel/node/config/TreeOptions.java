@@ -1,0 +1,32 @@
+package io.kestrel.node.config;
+
+import io.kestrel.model.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A node's part in the tree of read replicas.
+ *
+ * @param replicaOf peer addresses of any members, through which a read replica finds the cluster; empty on a voter
+ * @param fanOut the most children of a read replica. A follower takes half as many, and the leader a quarter.
+ * @param pace the least time between two deliveries from a voter. Everything below moves in those waves.
+ */
+public record TreeOptions(List<String> replicaOf, int fanOut, Duration pace) {
+    public static final TreeOptions VOTER = new TreeOptions(List.of(), 8, Duration.ofMillis(10));
+
+    public TreeOptions {
+        replicaOf = List.copyOf(replicaOf);
+    }
+
+    public boolean isReadReplica() {
+        return !replicaOf.isEmpty();
+    }
+
+    public int mostChildren(NodeStatus.Role role) {
+        return switch (role) {
+            case REPLICA -> fanOut;
+            case FOLLOWER, CANDIDATE -> Math.max(1, fanOut / 2);
+            case LEADER -> Math.clamp(fanOut / 4, 1, 2);
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** What a node is started with. */
+package io.kestrel.node.config;

@@ -1,0 +1,41 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.log.batch.Fingerprint;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+
+/** Whether this replica's chain is the cluster's, judged from what the other voters say of one entry. */
+enum ChainVerdict {
+    AGREED,
+    DIFFERENT,
+    /** Some say otherwise, and it cannot be told yet who is right. */
+    DISPUTED,
+    /** Too few have the entry, or have answered. */
+    UNKNOWN;
+
+    /**
+     * A majority decides. Short of one, a replica that a majority has backed since it started speaks for that
+     * majority, so that a node which reaches only the leader can still be ready. Two such replicas cancel out.
+     *
+     * @param self this replica's own word, whose fingerprint is the one in question
+     */
+    static ChainVerdict of(ChainReport self, boolean selfVotes, Collection<ChainReport> others, int voters) {
+        Fingerprint own = Objects.requireNonNull(self.fingerprint());
+        List<ChainReport> with =
+                others.stream().filter(other -> other.confirms(own)).toList();
+        List<ChainReport> against =
+                others.stream().filter(other -> other.contradicts(own)).toList();
+        if (with.size() + (selfVotes ? 1 : 0) > voters / 2) return AGREED;
+        for (ChainReport rival : against) {
+            Fingerprint theirs = Objects.requireNonNull(rival.fingerprint());
+            if (against.stream().filter(other -> other.confirms(theirs)).count() > voters / 2) return DIFFERENT;
+        }
+
+        boolean backed = self.agreed() || with.stream().anyMatch(ChainReport::agreed);
+        boolean opposed = against.stream().anyMatch(ChainReport::agreed);
+        if (opposed) return backed ? DISPUTED : DIFFERENT;
+        if (with.stream().anyMatch(ChainReport::agreed)) return AGREED;
+        return against.isEmpty() || self.agreed() ? UNKNOWN : DISPUTED;
+    }
+}

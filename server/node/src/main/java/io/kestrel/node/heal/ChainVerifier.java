@@ -1,0 +1,142 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.work.Loop;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares this replica's hash chain with the other voters', from the moment it starts and for as long as it runs.
+ * Checksums cannot show that a log is intact but not the cluster's; only this can. The node serves nothing until the
+ * comparison has come out well for everything that its disk brought along.
+ */
+final class ChainVerifier {
+    private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long BEFORE_CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ROUTINE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SegmentLog log;
+    private final Consensus consensus;
+    private final RepairPeers voters;
+    private final Incidents incidents;
+    private final Resync resync;
+    private volatile @Nullable Fingerprint agreedAt;
+    private volatile boolean condemned;
+    private long lastRoundNanos = System.nanoTime() - BEFORE_CONFIRMATION_NANOS;
+
+    /** Kept until it is decided, so that voters who lag a little are not always asked for more than they have. */
+    private long undecidedIndex;
+
+    ChainVerifier(SegmentLog log, Consensus consensus, RepairPeers voters, Incidents incidents, Resync resync) {
+        this.log = log;
+        this.consensus = consensus;
+        this.voters = voters;
+        this.incidents = incidents;
+        this.resync = resync;
+    }
+
+    boolean isAgreed() {
+        return agreedAt() != null;
+    }
+
+    /** The last entry that was found to be the majority's; null while this replica must not serve. */
+    @Nullable
+    Fingerprint agreedAt() {
+        return condemned || log.repair().brokenAtIndex() != 0 ? null : agreedAt;
+    }
+
+    synchronized long turn() {
+        if (condemned) return Loop.UNTIL_SIGNALLED;
+        long broken = log.repair().brokenAtIndex();
+        if (broken != 0) {
+            incidents.report(
+                    "The hash chain breaks at entry %d. This node serves nothing until the other voters have said which side is wrong."
+                            .formatted(broken));
+            if (judge(broken - 1) == ChainVerdict.AGREED) judge(broken);
+            return BEFORE_CONFIRMATION_NANOS;
+        }
+        if (consensus.role() == NodeStatus.Role.REPLICA) return trustParent();
+        if (!consensus.confirmed()) {
+            // Already now, so that a different log is withdrawn before it can win an election and be copied.
+            if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) judge(log.lastIndex());
+            return SOON_NANOS;
+        }
+        long index = undecidedIndex != 0 ? undecidedIndex : consensus.durableIndex();
+        ChainVerdict verdict = judge(index);
+        Fingerprint own = log.repair().readableFingerprint(index).orElse(null);
+        undecidedIndex = verdict == ChainVerdict.AGREED || own == null ? 0 : index;
+        if (verdict == ChainVerdict.AGREED && own != null) agreedAt = own;
+        if (verdict == ChainVerdict.DISPUTED) agreedAt = null;
+        return isAgreed() ? ROUTINE_NANOS : SOON_NANOS;
+    }
+
+    /** A read replica's parent compares hashes with it at every delivery, which spares the voters a fleet's questions. */
+    private long trustParent() {
+        boolean confirmed = consensus.confirmed();
+        if (!confirmed) agreedAt = null;
+        else log.repair().readableFingerprint(consensus.durableIndex()).ifPresent(own -> agreedAt = own);
+        return isAgreed() ? ROUTINE_NANOS : BEFORE_CONFIRMATION_NANOS;
+    }
+
+    private ChainVerdict judge(long index) {
+        lastRoundNanos = System.nanoTime();
+        Fingerprint own = log.repair().readableFingerprint(index).orElse(null);
+        if (own == null) return ChainVerdict.UNKNOWN;
+        var self = new ChainReport(isAgreed(), own);
+        RepairPeers.Roll roll = voters.roll();
+        Function<Collection<ChainReport>, ChainVerdict> verdictOf =
+                others -> ChainVerdict.of(self, roll.includesSelf(), others, roll.size());
+        Map<String, ChainReport> heard =
+                voters.ask(roll.others().values(), index, others -> verdictOf.apply(others) == ChainVerdict.AGREED);
+
+        ChainVerdict verdict = verdictOf.apply(heard.values());
+        if (verdict == ChainVerdict.DIFFERENT) condemn(own, heard);
+        if (verdict == ChainVerdict.DISPUTED) {
+            incidents.report(
+                    "This node's log differs from another voter's by entry %d, and no majority says which is right. It serves nothing until one does: start the other voters."
+                            .formatted(index));
+        }
+        return verdict;
+    }
+
+    private void condemn(Fingerprint own, Map<String, ChainReport> heard) {
+        agreedAt = null;
+        String rival = heard.entrySet().stream()
+                .filter(other -> other.getValue().contradicts(own))
+                .max(Comparator.comparing(other -> other.getValue().agreed()))
+                .orElseThrow()
+                .getKey();
+        OptionalLong common = lastCommonIndex(rival, own.index());
+        if (common.isEmpty()) return;
+        condemned = true;
+        incidents.report(
+                "This node's log is intact, but differs from the majority's after entry %d. The rest is set aside in log/damaged and fetched again."
+                        .formatted(common.getAsLong()));
+        resync.refetchAfter(common.getAsLong());
+    }
+
+    /** Empty if the rival stops answering. An unreadable entry counts as different, which only sets more aside. */
+    private OptionalLong lastCommonIndex(String rival, long differentIndex) {
+        long same = 0;
+        for (long different = differentIndex; different - same > 1; ) {
+            long middle = (same + different) >>> 1;
+            ChainReport theirs = voters.ask(List.of(rival), middle, _ -> false).get(rival);
+            if (theirs == null) return OptionalLong.empty();
+            if (log.repair()
+                    .readableFingerprint(middle)
+                    .filter(theirs::confirms)
+                    .isPresent()) same = middle;
+            else different = middle;
+        }
+        return OptionalLong.of(same);
+    }
+}

@@ -1,0 +1,112 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.repair.LogRepair;
+import io.kestrel.node.work.Loop;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Fills the log's holes from other voters as soon as anyone meets them, and keeps trying until it can. */
+final class LogRepairer {
+    private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long LAST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final LogRepair repair;
+    private final RepairPeers voters;
+    private final Incidents incidents;
+    private final LongSupplier durableIndex;
+    private final Resync resync;
+    private volatile long firstUnreadableIndex;
+    private long retryNanos = FIRST_RETRY_NANOS;
+    private @Nullable EntryRequest firstUnanswered;
+
+    LogRepairer(LogRepair repair, RepairPeers voters, Incidents incidents, LongSupplier durableIndex, Resync resync) {
+        this.repair = repair;
+        this.voters = voters;
+        this.incidents = incidents;
+        this.durableIndex = durableIndex;
+        this.resync = resync;
+    }
+
+    /** The first entry that could not be repaired at the last attempt, or 0. */
+    long firstUnreadableIndex() {
+        return firstUnreadableIndex;
+    }
+
+    long turn() {
+        if (mendAll()) {
+            retryNanos = FIRST_RETRY_NANOS;
+            return repair.damagedSegments().isEmpty() ? Loop.UNTIL_SIGNALLED : Loop.AGAIN;
+        }
+        if (retryNanos == LAST_RETRY_NANOS) giveUpIfNobodyHasIt();
+        retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
+        return retryNanos;
+    }
+
+    /** Returns whether all the damage known at the call is gone. */
+    synchronized boolean mendAll() {
+        long unreadable = 0;
+        firstUnanswered = null;
+        for (long segment : repair.damagedSegments()) {
+            long left = mend(segment);
+            if (unreadable == 0) unreadable = left;
+        }
+        firstUnreadableIndex = unreadable;
+        return unreadable == 0;
+    }
+
+    private long mend(long segment) {
+        try {
+            LogRepair.Outcome outcome = repair.repair(segment, this::fetch);
+            if (outcome.repairedEntries() > 0) {
+                incidents.repairedEntries.addAndGet(outcome.repairedEntries());
+                incidents.report(
+                        "Repaired %d damaged or missing entries of the segment that starts at entry %d from other voters. The old bytes are in log/damaged. Check this node's disk."
+                                .formatted(outcome.repairedEntries(), segment));
+            }
+            if (outcome.firstUnreadableIndex() != 0) {
+                incidents.report(
+                        "Entry %d of the log is damaged or missing, and no voter that can be reached has a copy. It is not served. Start the other voters, or restore a backup."
+                                .formatted(outcome.firstUnreadableIndex()));
+            }
+            return outcome.firstUnreadableIndex();
+        } catch (UncheckedIOException failure) {
+            if (!Disk.isFull(Objects.requireNonNull(failure.getCause()))) throw failure;
+            incidents.report("The segment that starts at entry %d cannot be repaired until its disk has room."
+                    .formatted(segment));
+            return segment;
+        }
+    }
+
+    private List<LogEntry> fetch(long firstIndex, long lastIndex, Fingerprint anchor) {
+        var request = new EntryRequest(firstIndex, lastIndex, anchor);
+        List<LogEntry> entries = voters.fetch(request);
+        if (entries.isEmpty() && firstUnanswered == null) firstUnanswered = request;
+        return entries;
+    }
+
+    /**
+     * A hole can lie among entries that never committed and that nobody else has. It could keep this node from
+     * following a leader, or from leading, for ever. Giving those entries up is safe even if that guess is wrong,
+     * because the node then counts as having lost data.
+     */
+    private synchronized void giveUpIfNobodyHasIt() {
+        EntryRequest request = firstUnanswered;
+        if (request == null || request.anchor().index() <= durableIndex.getAsLong()) return;
+        RepairPeers.Roll roll = voters.roll();
+        long without = voters.ask(roll.others().values(), request.anchor().index(), _ -> false).values().stream()
+                .filter(other -> other.fingerprint() != null && !other.confirms(request.anchor()))
+                .count();
+        if (without <= roll.size() / 2) return;
+        incidents.report(
+                "Entry %d is damaged, and a majority of the voters does not have what follows it here. The log is set aside from there and fetched again."
+                        .formatted(request.firstIndex()));
+        resync.refetchAfter(request.firstIndex() - 1);
+    }
+}

@@ -1,0 +1,102 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.model.Member;
+import io.kestrel.node.api.PeerServices;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The other voters, as healing sees them: witnesses of the chain, and sources of entries. Calls block. */
+final class RepairPeers {
+    private static final Logger LOG = LoggerFactory.getLogger(RepairPeers.class);
+    private static final Duration CHAIN_REPORT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(15);
+
+    /** The voters at one moment: the peer addresses of the others by id, and whether this node is one too. */
+    record Roll(Map<String, String> others, boolean includesSelf) {
+        int size() {
+            return others.size() + (includesSelf ? 1 : 0);
+        }
+    }
+
+    private final String self;
+    private final PeerNetwork network;
+    private final Map<String, String> configured;
+    private final BooleanSupplier apart;
+    private volatile Supplier<List<Member>> members = List::of;
+    private volatile String lastSource = "";
+
+    RepairPeers(String self, PeerNetwork network, Map<String, String> configured, BooleanSupplier apart) {
+        this.apart = apart;
+        this.self = self;
+        this.network = network;
+        this.configured = configured;
+    }
+
+    /** Until consensus knows better, the voters are those this node was started with. */
+    void follow(Supplier<List<Member>> current) {
+        members = current;
+    }
+
+    Roll roll() {
+        if (apart.getAsBoolean()) return new Roll(Map.of(), true);
+        Map<String, String> all = new TreeMap<>();
+        for (Member member : members.get()) {
+            if (member.voter()) all.put(member.id(), member.peerAddress());
+        }
+        if (all.isEmpty()) all.putAll(configured);
+        boolean includesSelf = all.remove(self) != null;
+        return new Roll(all, includesSelf);
+    }
+
+    /** The answers by peer address, once all have come or failed, or sooner if they are {@code enough}. */
+    Map<String, ChainReport> ask(Collection<String> addresses, long index, Predicate<Collection<ChainReport>> enough) {
+        Map<String, ChainReport> heard = new ConcurrentHashMap<>();
+        byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+        var done = new CompletableFuture<Boolean>();
+        var calls = addresses.stream()
+                .map(address -> network.call(address, PeerServices.CHAIN_REPORT, request, CHAIN_REPORT_TIMEOUT)
+                        .thenAccept(answer -> {
+                            heard.put(address, ChainReport.decode(answer));
+                            if (enough.test(List.copyOf(heard.values()))) done.complete(true);
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(calls).whenComplete((_, _) -> done.complete(true));
+        done.join();
+        return new TreeMap<>(heard);
+    }
+
+    /** From the first voter that has them, starting with the one that last had some. */
+    List<LogEntry> fetch(EntryRequest request) {
+        List<String> addresses = new ArrayList<>(roll().others().values());
+        if (addresses.remove(lastSource)) addresses.addFirst(lastSource);
+        for (String address : addresses) {
+            try {
+                byte[] answer = network.call(
+                                address, PeerNetwork.Lane.BULK, PeerServices.ENTRIES, request.encode(), FETCH_TIMEOUT)
+                        .join();
+                List<LogEntry> entries = request.decodeAnswer(answer);
+                if (entries.isEmpty()) continue;
+                lastSource = address;
+                return entries;
+            } catch (CompletionException | IllegalArgumentException failure) {
+                LOG.debug("{} gave no entries", address, failure);
+            }
+        }
+        return List.of();
+    }
+}

@@ -1,0 +1,72 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.work.Unavailable;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Answers other replicas' questions about this log. It does so before the node is ready: all may need repair at once. */
+final class RepairService implements AutoCloseable {
+    private static final int THREADS = 2;
+    private static final int MOST_QUEUED = 256;
+    private static final int ANSWER_BYTES = 1 << 20;
+
+    private final SegmentLog log;
+    private final BooleanSupplier agreed;
+    private final BooleanSupplier apart;
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MOST_QUEUED),
+            Thread.ofPlatform().name("kestrel-witness-", 0).daemon().factory());
+
+    RepairService(SegmentLog log, BooleanSupplier agreed, BooleanSupplier apart) {
+        this.apart = apart;
+        this.log = log;
+        this.agreed = agreed;
+    }
+
+    void serveOn(PeerNetwork network) {
+        network.serve(
+                PeerServices.CHAIN_REPORT,
+                request -> later(() -> testify(ByteBuffer.wrap(request).getLong())));
+        network.serve(PeerServices.ENTRIES, request -> later(() -> entries(EntryRequest.decode(request))));
+    }
+
+    @Override
+    public void close() {
+        threads.shutdown();
+    }
+
+    private byte[] testify(long index) {
+        Fingerprint fingerprint = log.repair()
+                .readableFingerprint(Math.min(index, log.lastIndex()))
+                .orElse(null);
+        return new ChainReport(agreed.getAsBoolean(), fingerprint).encode();
+    }
+
+    private byte[] entries(EntryRequest request) {
+        return EntryRequest.encodeAnswer(
+                log.repair().entriesFor(request.firstIndex(), request.lastIndex(), request.anchor(), ANSWER_BYTES));
+    }
+
+    private CompletableFuture<byte[]> later(Supplier<byte[]> answer) {
+        if (apart.getAsBoolean()) return CompletableFuture.failedFuture(Unavailable.notReady());
+        try {
+            return CompletableFuture.supplyAsync(answer, threads);
+        } catch (RejectedExecutionException busyOrStopping) {
+            return CompletableFuture.failedFuture(busyOrStopping);
+        }
+    }
+}

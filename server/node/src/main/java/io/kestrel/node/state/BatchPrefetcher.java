@@ -1,0 +1,60 @@
+package io.kestrel.node.state;
+
+import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.log.batch.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** While the index is far behind, reads and spells the next few on another thread. That is nearly half of the work. */
+final class BatchPrefetcher {
+    /** Each hand-over wakes two threads, which on a busy machine can take milliseconds. */
+    private static final long BYTES_AT_ONCE =
+            Math.min(4 << 20, Runtime.getRuntime().maxMemory() >> 10);
+
+    private final Supplier<@Nullable Batch> source;
+    private final BooleanSupplier farBehind;
+    private final Executor reader;
+    private final Deque<PreparedBatch> ready = new ArrayDeque<>();
+    /** While there is one, only its thread uses the source. */
+    private @Nullable CompletableFuture<List<PreparedBatch>> coming;
+
+    /** @param source gives null when there is no next batch yet, and after an exception tries the same one again */
+    BatchPrefetcher(Supplier<@Nullable Batch> source, BooleanSupplier farBehind, Executor reader) {
+        this.source = source;
+        this.farBehind = farBehind;
+        this.reader = reader;
+    }
+
+    /** Behaves as the source does. */
+    @Nullable
+    PreparedBatch next() {
+        if (!ready.isEmpty()) return ready.remove();
+        CompletableFuture<List<PreparedBatch>> arrived = coming;
+        coming = null;
+        if (arrived != null) ready.addAll(arrived.join());
+        if (ready.isEmpty() && source.get() instanceof Batch batch) ready.add(PreparedBatch.asItIs(batch));
+        PreparedBatch next = ready.poll();
+        if (next != null && farBehind.getAsBoolean()) coming = CompletableFuture.supplyAsync(this::readSome, reader);
+        return next;
+    }
+
+    private List<PreparedBatch> readSome() {
+        List<PreparedBatch> batches = new ArrayList<>();
+        try {
+            for (int bytes = 0; bytes < BYTES_AT_ONCE && source.get() instanceof Batch batch; ) {
+                batches.add(PreparedBatch.spelled(batch));
+                bytes += batch.bytes().length;
+            }
+        } catch (RuntimeException metAgainByTheCaller) {
+            // It asks the source itself once it has used up what could be read.
+        }
+        return batches;
+    }
+}

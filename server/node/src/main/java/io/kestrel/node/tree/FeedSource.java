@@ -1,0 +1,36 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import org.jspecify.annotations.Nullable;
+
+/** What a node has to offer its children. A voter draws on consensus for it, and a read replica on its parent. */
+interface FeedSource {
+    /** A node that has not been up to date for this long takes no children, and those it has look elsewhere. */
+    long STALE_MILLIS = 2_000;
+
+    /** The last entry that may be handed on. It is committed, as is all before it. */
+    Fingerprint tip();
+
+    Fingerprint fingerprintAt(long index);
+
+    LogEntry entry(long index);
+
+    long stalenessMillis();
+
+    /** 0 for a voter. */
+    int depth();
+
+    /** The fleet as this node sees it, given its own branch. */
+    SubtreeSummary fleet(SubtreeSummary own);
+
+    /** Null until this node knows the cluster. */
+    @Nullable
+    ClusterView clusterView(SubtreeSummary own);
+
+    /** Changes when the children should hear a new outlook without delay. */
+    long newsCount();
+
+    /** Called often while this node has children, and before it takes the first. */
+    default void tend(SubtreeSummary own, boolean hasChildren) {}
+}

@@ -1,0 +1,183 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.Member;
+import io.kestrel.node.read.ReadIndex;
+import io.kestrel.node.work.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Takes the committed log from a read replica's parent, checks that it continues this one, and applies it. */
+final class ReplicaFetcher implements AutoCloseable {
+    /** A parent that is dead or frozen is noticed sooner, by the silence of its connection. */
+    private static final Duration ANSWER_LIMIT = Duration.ofSeconds(5);
+
+    private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long AWAIT_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long NOT_KNOWN = Long.MAX_VALUE;
+
+    private final PeerNetwork network;
+    private final ReplicaLog tail;
+    private final TreePosition place;
+    private final Feeder feeder;
+    private final CommitListener listener;
+    private final long paceNanos;
+    private final Loop loop;
+    private final AtomicLong freshPosition = new AtomicLong(NOT_KNOWN);
+    private final AtomicBoolean askingForHead = new AtomicBoolean();
+    private volatile CompletableFuture<FeedResponse> awaited = new CompletableFuture<>();
+    private volatile long verifiedPosition = -1;
+    private long reportedNanos = System.nanoTime() - REPORT_NANOS;
+
+    ReplicaFetcher(
+            PeerNetwork network,
+            ReplicaLog tail,
+            TreePosition place,
+            Feeder feeder,
+            CommitListener listener,
+            Duration pace,
+            Consumer<Throwable> onFatal) {
+        this.network = network;
+        this.tail = tail;
+        this.place = place;
+        this.feeder = feeder;
+        this.listener = listener;
+        this.paceNanos = pace.toNanos();
+        this.loop = new Loop("follower", this::turn, onFatal);
+    }
+
+    void start() {
+        loop.start();
+    }
+
+    /** Whether a parent has vouched for all of this log, and it reaches a fresh head obtained since this node started. */
+    boolean hasCaughtUp() {
+        return verifiedPosition >= freshPosition.get();
+    }
+
+    void onPlaceChanged() {
+        awaited.cancel(false);
+        loop.wake();
+    }
+
+    private long turn() {
+        Member parent = place.parent();
+        if (parent == null || place.disputedIndex() != TreePosition.UNDISPUTED) return Loop.UNTIL_SIGNALLED;
+        if (tail.isFull()) return AWAIT_DISK_NANOS;
+        askForFreshHead(parent);
+        long askedNanos = System.nanoTime();
+        FeedResponse answer;
+        try {
+            awaited = request(askedNanos).send(network, parent.peerAddress(), ANSWER_LIMIT);
+            answer = awaited.join();
+        } catch (CancellationException moved) {
+            return Loop.AGAIN;
+        } catch (CompletionException failure) {
+            place.leave(
+                    parent,
+                    String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure)
+                            .getMessage()));
+            return Loop.AGAIN;
+        }
+        if (!take(parent, answer)) return Loop.AGAIN;
+        place.hear(answer);
+        feeder.onApplied(tail.tip().index());
+        // Only the top of the tree waits. Lower down, waiting would add lag and save nothing.
+        boolean paced = parent.voter() && tail.tip().index() >= answer.tip().index();
+        return paced ? Math.max(Loop.AGAIN, askedNanos + paceNanos - System.nanoTime()) : Loop.AGAIN;
+    }
+
+    private FeedRequest request(long nowNanos) {
+        boolean report = nowNanos - reportedNanos >= REPORT_NANOS;
+        if (report) reportedNanos = nowNanos;
+        return new FeedRequest(FeedRequest.Wish.ENTRIES, network.self(), tail.tip(), report ? feeder.branch() : null);
+    }
+
+    /** Returns whether to stay with this parent. */
+    private boolean take(Member parent, FeedResponse answer) {
+        String objection = !answer.sender().equals(parent)
+                ? "another node has its address"
+                : switch (answer.verdict()) {
+                    case SAME -> apply(answer) ? null : "its entries do not continue this log";
+                    case BEHIND ->
+                        holds(answer.tip()) ? null : dispute(answer.tip().index());
+                    case DIFFERENT -> dispute(tail.tip().index());
+                    case FULL -> "it has no room";
+                    case UNFIT -> "it is not ready";
+                };
+        if (objection != null) place.leave(parent, objection);
+        return objection == null;
+    }
+
+    private String dispute(long index) {
+        place.dispute(index);
+        return "its log differs from this one by entry " + index;
+    }
+
+    private boolean holds(Fingerprint theirs) {
+        try {
+            return theirs.index() > tail.tip().index()
+                    || tail.fingerprintAt(theirs.index()).equals(theirs);
+        } catch (DamagedLogException beingRepaired) {
+            return true;
+        }
+    }
+
+    /** Nothing is applied unless all of it leads from this log's hash to the parent's. */
+    private boolean apply(FeedResponse answer) {
+        List<ReplicaLog.Received> received = new ArrayList<>(answer.entries().size());
+        List<Runnable> applies = new ArrayList<>(answer.entries().size());
+        Fingerprint last = tail.tip();
+        try {
+            for (LogEntry entry : answer.entries()) {
+                if (entry.index() != last.index() + 1) return false;
+                ChainHead chain = last.chain();
+                if (entry.kind() == LogEntry.Kind.BATCH) {
+                    Batch batch = Batch.parse(entry.payload());
+                    chain = chain.after(batch);
+                    applies.add(() -> listener.onApplyChecked(entry.index(), entry.term(), batch));
+                }
+                last = new Fingerprint(entry.index(), entry.term(), chain);
+                received.add(new ReplicaLog.Received(entry, last));
+            }
+        } catch (MalformedBatchException _) {
+            return false;
+        }
+        if (!last.equals(answer.through())) return false;
+        if (!received.isEmpty()) tail.add(received);
+        applies.forEach(Runnable::run);
+        verifiedPosition = last.chain().position();
+        return true;
+    }
+
+    private void askForFreshHead(Member parent) {
+        if (freshPosition.get() != NOT_KNOWN || !askingForHead.compareAndSet(false, true)) return;
+        ReadIndex.askParent(network, parent).whenComplete((head, failure) -> {
+            if (failure == null) freshPosition.set(head.position());
+            askingForHead.set(false);
+        });
+    }
+
+    @Override
+    public void close() {
+        if (place.parent() instanceof Member parent) place.leave(parent, "this node is stopping");
+        awaited.cancel(false);
+        loop.close();
+    }
+}

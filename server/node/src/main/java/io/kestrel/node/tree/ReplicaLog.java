@@ -1,0 +1,119 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.node.work.Loop;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read replica's log, with the newest entries still in memory. They are served and handed on at once, and written a
+ * few times a second: a majority of the voters has them already, so nobody waits for this disk.
+ */
+final class ReplicaLog implements AutoCloseable {
+    private static final long WRITE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    record Received(LogEntry entry, Fingerprint fingerprint) {}
+
+    private final SegmentLog log;
+    private final AgreedFormat format;
+    private final long mostBytes;
+    private final Loop writer;
+    private final List<Received> unwritten = new ArrayList<>();
+    private volatile long unwrittenBytes;
+    private volatile Fingerprint tip;
+
+    ReplicaLog(SegmentLog log, AgreedFormat format, long mostBytes, Consumer<Throwable> onFatal) {
+        this.log = log;
+        this.format = format;
+        this.mostBytes = mostBytes;
+        this.tip = log.fingerprintAt(log.lastIndex());
+        this.writer = new Loop("replica-writer", this::write, onFatal);
+    }
+
+    void start() {
+        writer.start();
+    }
+
+    Fingerprint tip() {
+        return tip;
+    }
+
+    boolean isFull() {
+        return unwrittenBytes >= mostBytes;
+    }
+
+    void add(List<Received> entries) {
+        for (Received received : entries) format.raiseTo(AgreedFormat.of(received.entry));
+        synchronized (this) {
+            unwritten.addAll(entries);
+            unwrittenBytes += bytesOf(entries);
+            tip = entries.getLast().fingerprint;
+        }
+        if (isHalfFull()) writer.wake();
+        else writer.signal();
+    }
+
+    Fingerprint fingerprintAt(long index) {
+        Fingerprint last = tip;
+        if (index == last.index()) return last;
+        return inMemory(index) instanceof Received received ? received.fingerprint : log.fingerprintAt(index);
+    }
+
+    LogEntry entry(long index) {
+        return inMemory(index) instanceof Received received ? received.entry : log.entry(index);
+    }
+
+    private synchronized @Nullable Received inMemory(long index) {
+        long offset =
+                unwritten.isEmpty() ? -1 : index - unwritten.getFirst().entry.index();
+        return offset >= 0 && offset < unwritten.size() ? unwritten.get((int) offset) : null;
+    }
+
+    private long write() {
+        List<Received> entries;
+        synchronized (this) {
+            entries = List.copyOf(unwritten);
+        }
+        if (entries.isEmpty()) return Loop.UNTIL_SIGNALLED;
+        log.append(entries.stream().map(Received::entry).toList());
+        saveFormat();
+        synchronized (this) {
+            unwritten.subList(0, entries.size()).clear();
+            unwrittenBytes -= bytesOf(entries);
+        }
+        return isHalfFull() ? Loop.AGAIN : WRITE_EVERY_NANOS;
+    }
+
+    private void saveFormat() {
+        try {
+            format.save();
+        } catch (UncheckedIOException e) {
+            // The next write tries again.
+            if (!Disk.isFull(Objects.requireNonNull(e.getCause()))) throw e;
+        }
+    }
+
+    private boolean isHalfFull() {
+        return unwrittenBytes >= mostBytes / 2;
+    }
+
+    private static long bytesOf(List<Received> entries) {
+        long bytes = 0;
+        for (Received received : entries) bytes += Fingerprint.BYTES + received.entry.payload().length;
+        return bytes;
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+}

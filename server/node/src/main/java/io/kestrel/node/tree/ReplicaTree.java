@@ -1,0 +1,85 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Member;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.read.ReadIndex;
+import io.kestrel.node.state.LocalState;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** A node's part in the tree of read replicas, whether it is a voter at a root or a replica further down. */
+public final class ReplicaTree implements AutoCloseable {
+    private final PeerNetwork network;
+    private final Member self;
+    private final FeedSource source;
+    private final Feeder feeder;
+
+    /** @param agreed whether healing has found nothing against this node's log */
+    public ReplicaTree(
+            NodeConfig config,
+            PeerNetwork network,
+            LocalState state,
+            Consensus consensus,
+            ReadIndex readIndex,
+            BooleanSupplier agreed) {
+        this.network = network;
+        self = network.self();
+        source = consensus instanceof ReadReplica replica
+                ? replica.place()
+                : new VoterFeedSource(network, state.log(), consensus, readIndex);
+        feeder = new Feeder(
+                self,
+                config.tree(),
+                source,
+                consensus,
+                () -> consensus.confirmed() && agreed.getAsBoolean(),
+                state.readiness()::isReady,
+                Runtime.getRuntime().maxMemory() / 16,
+                config.onFatal());
+        if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
+        if (source instanceof VoterFeedSource root) root.serveCensus(feeder::branch);
+        feeder.start();
+        network.serve(PeerServices.FEED, request -> feeder.answer(FeedRequest.decode(request)));
+    }
+
+    public void onApplied(long index) {
+        // A read replica's follower speaks up itself, once for a whole delivery.
+        if (self.voter()) feeder.onApplied(index);
+    }
+
+    /** A few read replicas that are ready, drawn anew from time to time so that clients spread over all of them. */
+    public List<Member> someReplicas() {
+        return source.fleet(feeder.branch()).sample().stream()
+                .sorted(Comparator.comparing(Member::id))
+                .toList();
+    }
+
+    public Map<String, Object> details() {
+        Map<String, Object> details = new LinkedHashMap<>();
+        details.put("replicas", source.fleet(feeder.branch()).replicas());
+        details.put("depth", source.depth());
+        details.put("peerBytesSent", network.sentBytes());
+        if (source instanceof TreePosition place) {
+            if (place.parent() instanceof Member parent) details.put("parent", parent.id());
+            details.put("lagEvents", place.lagEvents());
+            details.put("stalenessMillis", place.stalenessMillis());
+            details.put("moves", place.moves());
+        }
+        Map<String, String> children = new TreeMap<>();
+        feeder.children().forEach(child -> children.put(child.id(), child.grpcAddress()));
+        details.put("children", children);
+        return details;
+    }
+
+    @Override
+    public void close() {
+        feeder.close();
+    }
+}

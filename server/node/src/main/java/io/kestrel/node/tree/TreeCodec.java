@@ -1,0 +1,60 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.model.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The pieces that the tree's messages share. */
+final class TreeCodec {
+    private TreeCodec() {}
+
+    static void member(Member member, Encoder out) {
+        out.member(member);
+    }
+
+    static void fingerprint(Fingerprint fingerprint, Encoder out) {
+        ChainHead chain = fingerprint.chain();
+        out.number(fingerprint.index()).number(fingerprint.term()).number(chain.position());
+        out.number(chain.hash().high()).number(chain.hash().low()).number(chain.timestampMillis());
+    }
+
+    static Fingerprint readFingerprint(Decoder in) {
+        return new Fingerprint(
+                in.number(),
+                in.number(),
+                new ChainHead(in.number(), new ChainHash(in.number(), in.number()), in.number()));
+    }
+
+    static void entry(LogEntry entry, Encoder out) {
+        out.number(entry.index()).number(entry.term()).choice(entry.kind()).bytes(entry.payload());
+    }
+
+    static LogEntry readEntry(Decoder in) {
+        return new LogEntry(in.number(), in.number(), in.choice(LogEntry.Kind.values()), in.bytes());
+    }
+
+    static <T> void optional(Encoder out, @Nullable T value, BiConsumer<T, Encoder> writer) {
+        out.flag(value != null);
+        if (value != null) writer.accept(value, out);
+    }
+
+    static <T> void list(Encoder out, List<T> values, BiConsumer<T, Encoder> writer) {
+        out.number(values.size());
+        for (T value : values) writer.accept(value, out);
+    }
+
+    static <T> List<T> list(Decoder in, Function<Decoder, T> reader) {
+        List<T> values = new ArrayList<>();
+        for (long left = in.number(); left > 0; left--) values.add(reader.apply(in));
+        return values;
+    }
+}

@@ -1,0 +1,162 @@
+package io.kestrel.node.tree;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.model.Member;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.read.ReadIndex;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A voter as a root of the tree. It feeds only what is both committed and on its own disk. */
+final class VoterFeedSource implements FeedSource {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Fresh heads are asked for twice a second, so one may be this old with nothing amiss. */
+    private static final long ALLOWANCE_MILLIS = 1_000;
+
+    private record Heard(SubtreeSummary branch, long atNanos) {}
+
+    private record Milestone(long position, long askedNanos) {}
+
+    private final PeerNetwork network;
+    private final SegmentLog log;
+    private final Consensus consensus;
+    private final ReadIndex readIndex;
+    private final Map<String, Heard> otherRoots = new ConcurrentHashMap<>();
+    private volatile @Nullable Milestone milestone;
+    private volatile long currentAtNanos;
+    private volatile boolean measuring;
+    private @Nullable Fingerprint tip;
+
+    VoterFeedSource(PeerNetwork network, SegmentLog log, Consensus consensus, ReadIndex readIndex) {
+        this.network = network;
+        this.log = log;
+        this.consensus = consensus;
+        this.readIndex = readIndex;
+    }
+
+    /** Voters swap summaries of their branches, so that each can speak of the whole fleet. */
+    void serveCensus(Supplier<SubtreeSummary> own) {
+        network.serve(PeerServices.CENSUS, request -> {
+            hear(request);
+            return CompletableFuture.completedFuture(census(own.get()));
+        });
+    }
+
+    @Override
+    public Fingerprint tip() {
+        long index = consensus.durableIndex();
+        if (tip == null || tip.index() != index) tip = log.fingerprintAt(index);
+        return tip;
+    }
+
+    @Override
+    public Fingerprint fingerprintAt(long index) {
+        return log.fingerprintAt(index);
+    }
+
+    @Override
+    public LogEntry entry(long index) {
+        return log.entry(index);
+    }
+
+    @Override
+    public long stalenessMillis() {
+        if (!measuring) return consensus.leader() == null ? STALE_MILLIS : 0;
+        return Math.max(0, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - currentAtNanos) - ALLOWANCE_MILLIS);
+    }
+
+    @Override
+    public int depth() {
+        return 0;
+    }
+
+    @Override
+    public SubtreeSummary fleet(SubtreeSummary own) {
+        long nowNanos = System.nanoTime();
+        otherRoots.values().removeIf(heard -> nowNanos - heard.atNanos > FORGET_NANOS);
+        List<SubtreeSummary> roots = new ArrayList<>(List.of(own));
+        otherRoots.values().forEach(heard -> roots.add(heard.branch));
+        return SubtreeSummary.merge(roots, ThreadLocalRandom.current());
+    }
+
+    @Override
+    public @Nullable ClusterView clusterView(SubtreeSummary own) {
+        UUID history = consensus.history();
+        if (history == null) return null;
+        return new ClusterView(
+                history,
+                consensus.term(),
+                consensus.leader(),
+                consensus.members(),
+                List.of(network.self().id()),
+                fleet(own));
+    }
+
+    @Override
+    public long newsCount() {
+        return 2 * consensus.term() + (consensus.leader() == null ? 0 : 1);
+    }
+
+    @Override
+    public void tend(SubtreeSummary own, boolean hasChildren) {
+        long nowNanos = System.nanoTime();
+        if (!measuring) currentAtNanos = nowNanos;
+        measuring = hasChildren;
+        if (!hasChildren) return;
+        measureStaleness(nowNanos);
+        byte[] census = census(own);
+        for (Member voter : consensus.members()) {
+            if (!voter.id().equals(network.self().id()))
+                network.call(voter.peerAddress(), PeerServices.CENSUS, census, CALL_TIMEOUT)
+                        .thenAccept(this::hear);
+        }
+    }
+
+    /** Hearing from a leader is not enough: a follower with a slow link or disk hears from one too. */
+    private void measureStaleness(long nowNanos) {
+        if (milestone instanceof Milestone next) {
+            if (!hasReached(next.position)) return;
+            currentAtNanos = Math.max(currentAtNanos, next.askedNanos);
+            milestone = null;
+        }
+        readIndex
+                .get(Caller.within(0, CALL_TIMEOUT))
+                .thenAccept(head -> milestone = new Milestone(head.position(), nowNanos));
+    }
+
+    private boolean hasReached(long position) {
+        return log.repair()
+                .readableFingerprint(consensus.durableIndex())
+                .filter(last -> last.chain().position() >= position)
+                .isPresent();
+    }
+
+    private byte[] census(SubtreeSummary own) {
+        Encoder out = new Encoder().text(network.self().id());
+        own.writeTo(out);
+        return out.toBytes();
+    }
+
+    private void hear(byte[] census) {
+        Decoder in = new Decoder(census);
+        otherRoots.put(in.text(), new Heard(SubtreeSummary.readFrom(in), System.nanoTime()));
+    }
+}

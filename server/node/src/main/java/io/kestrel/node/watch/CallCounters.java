@@ -1,0 +1,68 @@
+package io.kestrel.node.watch;
+
+import io.kestrel.model.AppendResult;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts the calls of this node's own clients. What other nodes forward is counted there, so the cluster's sum is exact. */
+public final class CallCounters {
+    private final LongAdder committed = new LongAdder();
+    private final LongAdder duplicate = new LongAdder();
+    private final LongAdder conflict = new LongAdder();
+    private final LongAdder refused = new LongAdder();
+    private final LongAdder unknown = new LongAdder();
+    private final LongAdder invalid = new LongAdder();
+    private final LongAdder readsAnswered = new LongAdder();
+    private final LongAdder readsFailed = new LongAdder();
+    private final SampledTimer appendWaits = new SampledTimer(System::nanoTime);
+    private final SampledTimer readWaits = new SampledTimer(System::nanoTime);
+
+    public CompletableFuture<List<AppendResult>> append(CompletableFuture<List<AppendResult>> answers) {
+        appendWaits.watch(answers);
+        answers.thenAccept(this::count);
+        return answers;
+    }
+
+    public <T> CompletableFuture<T> read(CompletableFuture<T> answer) {
+        readWaits.watch(answer);
+        answer.whenComplete((_, failure) -> (failure == null ? readsAnswered : readsFailed).increment());
+        return answer;
+    }
+
+    public Map<String, Object> details() {
+        return Map.of(
+                "appends",
+                        Map.of(
+                                "committed",
+                                committed.sum(),
+                                "duplicate",
+                                duplicate.sum(),
+                                "conflict",
+                                conflict.sum(),
+                                "refused",
+                                refused.sum(),
+                                "unknown",
+                                unknown.sum(),
+                                "invalid",
+                                invalid.sum()),
+                "reads", Map.of("answered", readsAnswered.sum(), "failed", readsFailed.sum()),
+                "appendWaits", appendWaits.details(),
+                "readWaits", readWaits.details());
+    }
+
+    private void count(List<AppendResult> answers) {
+        for (AppendResult answer : answers) counterFor(answer).increment();
+    }
+
+    private LongAdder counterFor(AppendResult answer) {
+        return switch (answer) {
+            case AppendResult.Committed done -> done.duplicate() ? duplicate : committed;
+            case AppendResult.Conflict _ -> conflict;
+            case AppendResult.Refused _ -> refused;
+            case AppendResult.Unknown _ -> unknown;
+            case AppendResult.Invalid _ -> invalid;
+        };
+    }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.node.watch;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.StatusWire;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Asks the other members for their status, so that a browser needs to reach and trust only one node. */
+public final class StatusCollector {
+    private static final Duration TIMEOUT = Duration.ofMillis(750);
+    private static final int MOST_REPLICAS = 8;
+
+    private final PeerNetwork network;
+    private final Supplier<NodeStatus> ownStatus;
+
+    public StatusCollector(PeerNetwork network, Supplier<NodeStatus> ownStatus) {
+        this.network = network;
+        this.ownStatus = ownStatus;
+        network.serve(
+                PeerServices.STATUS,
+                _ -> CompletableFuture.completedFuture(
+                        StatusWire.toWire(ownStatus.get()).toByteArray()));
+    }
+
+    public CompletableFuture<List<NodeStatus>> ask() {
+        NodeStatus own = ownStatus.get();
+        // Of a larger fleet the members are a random sample, and asking each new one would end in a connection to them
+        // all.
+        boolean withReplicas = replicasInCluster(own) <= MOST_REPLICAS;
+        List<CompletableFuture<Optional<NodeStatus>>> calls = own.members().stream()
+                .filter(member -> !member.id().equals(own.node())
+                        && !member.peerAddress().isEmpty()
+                        && (member.voter() || withReplicas))
+                .map(this::statusOf)
+                .toList();
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> Stream.concat(Stream.of(own), calls.stream().flatMap(call -> call.join().stream()))
+                        .toList());
+    }
+
+    private static long replicasInCluster(NodeStatus status) {
+        return status.details().get("tree") instanceof Map<?, ?> tree && tree.get("replicas") instanceof Number count
+                ? count.longValue()
+                : 0;
+    }
+
+    private CompletableFuture<Optional<NodeStatus>> statusOf(Member member) {
+        return network.call(member.peerAddress(), PeerServices.STATUS, new byte[0], TIMEOUT)
+                .thenApply(StatusCollector::parse)
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    private static Optional<NodeStatus> parse(byte[] answer) {
+        try {
+            return Optional.of(StatusWire.fromWire(AdminWire.NodeStatus.parseFrom(answer)));
+        } catch (InvalidProtocolBufferException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.kestrel.node.heal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ScrubRateTest {
+    private long head;
+    private long nanos;
+    private final ScrubRate pace = new ScrubRate(10, () -> head, () -> nanos);
+
+    @Test
+    void itHurriesForTwoPassesAfterAStartOrARushButNeverDuringOne() {
+        for (int round = 0; round < 2; round++) {
+            assertThat(afterASecondOf(100)).isEqualTo(80);
+            pace.onPassEnded();
+            assertThat(afterASecondOf(100)).isEqualTo(80);
+            pace.onPassEnded();
+            assertThat(afterASecondOf(100)).isEqualTo(10);
+
+            assertThat(afterASecondOf(200_000)).isEqualTo(10);
+        }
+    }
+
+    private long afterASecondOf(long events) {
+        head += events;
+        nanos += 1_000_000_000;
+        return pace.getAsLong();
+    }
+}
