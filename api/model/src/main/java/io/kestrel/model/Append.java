@@ -8,12 +8,25 @@ import java.util.Objects;
  *
  * @param key applied at most once for the life of the log, which makes the append safe to send again
  * @param wantsMissed whether a conflict should carry the events that broke the condition
+ * @param neverSent the sender's word that it made the key for this one attempt and has shown it to nobody. No other copy
+ *     can exist then, so a Declined is not recorded. Whoever sends it again clears this, and ignores the earlier answer.
  */
-public record Append(List<Event> events, Condition condition, String key, boolean wantsMissed) {
+public record Append(
+        List<Event> events,
+        Condition condition,
+        List<Limit> limits,
+        String key,
+        boolean wantsMissed,
+        boolean neverSent) {
     public Append {
         events = List.copyOf(events);
         Objects.requireNonNull(condition, "condition");
+        limits = List.copyOf(limits);
         Objects.requireNonNull(key, "key");
+    }
+
+    public Append(List<Event> events, Condition condition, String key, boolean wantsMissed) {
+        this(events, condition, List.of(), key, wantsMissed, false);
     }
 
     /** Unconditional, with a new key. */
@@ -25,19 +38,36 @@ public record Append(List<Event> events, Condition condition, String key, boolea
         return new Append(events, Condition.NONE, Keys.next(), false);
     }
 
+    /** See {@link Group#abandoning}. No client's append is like this: it has an event. */
+    public boolean isAbandon() {
+        return events.isEmpty();
+    }
+
     public Append onlyIf(Clause... clauses) {
         return onlyIf(Condition.of(clauses));
     }
 
     public Append onlyIf(Condition newCondition) {
-        return new Append(events, newCondition, key, wantsMissed);
+        return new Append(events, newCondition, limits, key, wantsMissed, neverSent);
+    }
+
+    public Append within(Limit... newLimits) {
+        return within(List.of(newLimits));
+    }
+
+    public Append within(List<Limit> newLimits) {
+        return new Append(events, condition, newLimits, key, wantsMissed, neverSent);
     }
 
     public Append withKey(String newKey) {
-        return new Append(events, condition, newKey, wantsMissed);
+        return new Append(events, condition, limits, newKey, wantsMissed, false);
     }
 
     public Append askingForMissed() {
-        return new Append(events, condition, key, true);
+        return new Append(events, condition, limits, key, true, neverSent);
+    }
+
+    public Append withNeverSent(boolean mark) {
+        return new Append(events, condition, limits, key, wantsMissed, mark);
     }
 }

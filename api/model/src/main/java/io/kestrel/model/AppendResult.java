@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The five answers to an append. */
+/** The six answers to an append. */
 public sealed interface AppendResult {
     /** Synced to disk on a majority. A repeat of the key gets the same positions, marked {@code duplicate}. */
     record Committed(Position first, Position last, boolean duplicate) implements AppendResult {}
@@ -13,6 +13,33 @@ public sealed interface AppendResult {
     record Conflict(Cause cause, @Nullable Missed missed) implements AppendResult {
         public Conflict(Cause cause) {
             this(cause, null);
+        }
+    }
+
+    /**
+     * Final for the key: whatever is sent with it later is Declined too, marked {@code duplicate}, with this same reason.
+     *
+     * @param position the end of the log when it was judged, which is when the reason's balance was as it says
+     */
+    record Declined(Reason reason, Position position, boolean duplicate) implements AppendResult {
+        public Declined asDuplicate() {
+            return new Declined(reason, position, true);
+        }
+
+        /** A sentence for people. */
+        public String explanation() {
+            if (reason instanceof BrokenRule rule)
+                return "rule '%s' keeps the balance of %s between 0 and %d, and it was %d at position %s"
+                        .formatted(rule.rule(), rule.tag(), rule.atMost(), rule.balance(), position);
+            if (reason instanceof BrokenLimit limit)
+                return "limit %d keeps %s between 0 and %d, and it was %d at position %s"
+                        .formatted(
+                                limit.limit(),
+                                limit.tag().isEmpty() ? "its balance" : "the balance of " + limit.tag(),
+                                limit.atMost(),
+                                limit.balance(),
+                                position);
+            return "the key was abandoned at position " + position;
         }
     }
 
@@ -39,6 +66,20 @@ public sealed interface AppendResult {
             FORBIDDEN
         }
     }
+
+    /** Why an append is declined. A balance is the one that the append found, without its own events. */
+    sealed interface Reason {}
+
+    /**
+     * @param limit counts from 0, in the append that closed the key
+     * @param tag see {@link Limit#tag()}
+     */
+    record BrokenLimit(int limit, String tag, long balance, long atMost) implements Reason {}
+
+    record BrokenRule(String rule, String tag, long balance, long atMost) implements Reason {}
+
+    /** The key was closed on request, before anything had committed with it. */
+    record Abandoned() implements Reason {}
 
     /** Why an append conflicts. */
     sealed interface Cause {}

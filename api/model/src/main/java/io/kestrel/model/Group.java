@@ -19,6 +19,11 @@ public record Group(Condition shared, List<Append> members) {
         return new Group(Condition.NONE, List.of(append));
     }
 
+    /** Inside the store a request to close a key travels as an append of no events, which is always Declined. */
+    public static Group abandoning(String key) {
+        return of(new Append(List.of(), Condition.NONE, key, false));
+    }
+
     /** A member's clauses as its answers number them: the shared ones first, then its own. */
     public List<Clause> clauses(int member) {
         List<Clause> own = members.get(member).condition().clauses();

@@ -2,5 +2,10 @@ package io.kestrel.model;
 
 import org.jspecify.annotations.Nullable;
 
-/** What became of an idempotency key as of {@code head}: its positions, or null if it was not committed by then. */
-public record KeyLookup(Position head, AppendResult.@Nullable Committed committed) {}
+/** What became of an idempotency key as of {@code head}. It has committed, or been closed, or neither; never both. */
+public record KeyLookup(
+        Position head, AppendResult.@Nullable Committed committed, AppendResult.@Nullable Declined declined) {
+    public KeyLookup(Position head, AppendResult.@Nullable Committed committed) {
+        this(head, committed, null);
+    }
+}

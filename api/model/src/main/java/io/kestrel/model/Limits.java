@@ -3,10 +3,12 @@ package io.kestrel.model;
 import static io.kestrel.model.InvalidRequestException.malformed;
 import static io.kestrel.model.InvalidRequestException.tooLarge;
 
+import io.kestrel.model.AppendResult.Invalid;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * What a request may hold. Each {@code validate} throws an {@link InvalidRequestException} that names the field and the
@@ -28,10 +30,22 @@ public final class Limits {
     /** Types and tags in all the queries of a request together, since each costs a look-up in the index. */
     public static final int QUERY_NAMES = 16_000;
 
+    /** Each name in a limit is compared with each event of its append, which must not take long. */
+    public static final int LIMIT_COMPARISONS = 1_000_000;
+
+    public static final int RULE_NAME_BYTES = 128;
+    /** In a rule's two lists together. */
+    public static final int RULE_TYPES = 64;
+    /** In a cluster. Every node holds them in memory. */
+    public static final int RULES = 100_000;
+
+    private static final Pattern RULE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]*");
+
     private int events;
     private long eventBytes;
     private int queryItems;
     private int queryNames;
+    private long limitComparisons;
 
     /** An instance holds the running totals of one request. */
     private Limits() {}
@@ -49,6 +63,7 @@ public final class Limits {
         for (int i = 0; i < members.size(); i++) {
             try {
                 totals.add(members.get(i));
+                if (members.get(i).neverSent()) throw malformed("neverSent", "is for a lone append; leave it out");
                 if (!keys.add(members.get(i).key())) {
                     throw malformed("key", "repeats an earlier member's key; give each member its own");
                 }
@@ -71,6 +86,33 @@ public final class Limits {
 
     public static void validate(Query query) {
         new Limits().add(query);
+    }
+
+    public static void validate(RuleChange change) {
+        validateKey(change.key());
+        validateRuleName(change.name());
+        Rule rule = change.rule();
+        if (rule == null) return;
+        nameBytes(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag());
+        if (rule.taken().isEmpty()) throw malformed("taken", "is empty; list the event types that take a unit");
+        if (rule.taken().size() + rule.returned().size() > RULE_TYPES) {
+            throw tooLarge("taken", "a rule may name " + RULE_TYPES + " types in all; use fewer");
+        }
+        namesBytes("taken", rule.taken());
+        namesBytes("returned", rule.returned());
+        for (String type : rule.returned()) {
+            if (rule.taken().contains(type))
+                throw malformed("returned", "has " + type + ", which is also in taken; keep it in one of them");
+        }
+    }
+
+    /** A rule's name is part of a URL, and is typed into shells. */
+    public static void validateRuleName(String name) {
+        if (nameBytes("name", name) > RULE_NAME_BYTES)
+            throw tooLarge("name", "may have " + RULE_NAME_BYTES + " characters");
+        if (!RULE_NAME.matcher(name).matches()) {
+            throw malformed("name", "must begin with a letter or digit, and go on with those or . _ : -");
+        }
     }
 
     public static void validateKey(String key) {
@@ -124,6 +166,45 @@ public final class Limits {
                     "hold %d bytes, over the limit of %d a request; split it".formatted(eventBytes, APPEND_BYTES));
         }
         add("condition", append.condition());
+        for (int i = 0; i < append.limits().size(); i++) {
+            try {
+                add(append.limits().get(i), list);
+            } catch (InvalidRequestException e) {
+                throw e.within("limits", i);
+            }
+        }
+    }
+
+    private void add(Limit limit, List<Event> appended) {
+        if (limit.taken().items().isEmpty()) throw malformed("taken", "is empty; say which events take a unit");
+        int namesBefore = queryNames;
+        add("taken", limit.taken());
+        if (!limit.returned().items().isEmpty()) add("returned", limit.returned());
+        limitComparisons += (long) (queryNames - namesBefore + 1) * appended.size();
+        if (limitComparisons > LIMIT_COMPARISONS) {
+            throw tooLarge("", "the request's limits name too many types and tags for so many events; split it");
+        }
+        boolean affected = false;
+        for (int i = 0; i < appended.size(); i++) {
+            boolean takes = limit.takes(appended.get(i));
+            boolean returns = limit.returns(appended.get(i));
+            if (takes && returns)
+                throw malformed("returned", "matches event " + i + ", as taken does; narrow one of them");
+            affected |= takes || returns;
+        }
+        if (!affected)
+            throw malformed(
+                    "taken", "matches none of this append's events, nor does returned; check the types and tags");
+    }
+
+    private void add(String field, Query query) {
+        try {
+            add(query);
+        } catch (InvalidRequestException e) {
+            Invalid fault = e.answer();
+            throw new InvalidRequestException(
+                    new Invalid(fault.kind(), field + fault.field().substring("query".length()), fault.message()));
+        }
     }
 
     private void add(String field, Condition condition) {

@@ -15,6 +15,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
@@ -51,8 +52,17 @@ public final class FromWire {
         return new Append(
                 each("events", wire.getEventsList(), FromWire::newEvent),
                 new Condition(each("condition", wire.getConditionList(), FromWire::clause)),
+                each("limits", wire.getLimitsList(), FromWire::limit),
                 wire.getKey().isEmpty() ? Keys.next() : wire.getKey(),
-                wire.getWantsMissed());
+                wire.getWantsMissed(),
+                // The answer shows a key that the node has made, so its Declined must be recorded.
+                wire.getNeverSent() && !wire.getKey().isEmpty());
+    }
+
+    /** The key. */
+    public static String abandon(Wire.Abandon wire) {
+        requireKnownFields(wire);
+        return wire.getKey();
     }
 
     public static Group group(Wire.Group wire) {
@@ -63,11 +73,15 @@ public final class FromWire {
     }
 
     public static Query query(Wire.Query wire) {
+        return query("query", wire);
+    }
+
+    private static Query query(String field, Wire.Query wire) {
         try {
             requireKnownFields(wire);
             return new Query(each("items", wire.getItemsList(), FromWire::item));
         } catch (InvalidRequestException e) {
-            throw e.within("query");
+            throw e.within(field);
         }
     }
 
@@ -105,6 +119,7 @@ public final class FromWire {
         return switch (wire.getAnswerCase()) {
             case COMMITTED -> committed(wire.getCommitted());
             case CONFLICT -> conflict(wire.getConflict());
+            case DECLINED -> declined(wire.getDeclined());
             case REFUSED -> refused(wire.getRefused());
             case UNKNOWN -> new AppendResult.Unknown(wire.getUnknown().getReason());
             case INVALID -> invalid(wire.getInvalid());
@@ -137,7 +152,10 @@ public final class FromWire {
     }
 
     public static KeyLookup keyLookup(Wire.KeyLookup wire) {
-        return new KeyLookup(Position.of(wire.getHead()), wire.hasCommitted() ? committed(wire.getCommitted()) : null);
+        return new KeyLookup(
+                Position.of(wire.getHead()),
+                wire.hasCommitted() ? committed(wire.getCommitted()) : null,
+                wire.hasDeclined() ? declined(wire.getDeclined()) : null);
     }
 
     public static Delivery delivery(Wire.Delivery wire) {
@@ -192,6 +210,25 @@ public final class FromWire {
                 query(wire.getQuery()), position("after", wire.getAfter()), unsigned("tolerate", wire.getTolerate()));
     }
 
+    private static Limit limit(Wire.Limit wire) {
+        requireKnownFields(wire);
+        return new Limit(
+                query("taken", wire.getTaken()),
+                query("returned", wire.getReturned()),
+                unsigned("at_most", wire.getAtMost()));
+    }
+
+    private static AppendResult.Declined declined(Wire.Declined wire) {
+        AppendResult.Reason reason = switch (wire.getReasonCase()) {
+            case LIMIT ->
+                new AppendResult.BrokenLimit(wire.getLimit(), wire.getTag(), wire.getBalance(), wire.getAtMost());
+            case RULE ->
+                new AppendResult.BrokenRule(wire.getRule(), wire.getTag(), wire.getBalance(), wire.getAtMost());
+            case ABANDONED, REASON_NOT_SET -> new AppendResult.Abandoned();
+        };
+        return new AppendResult.Declined(reason, Position.of(wire.getPosition()), wire.getDuplicate());
+    }
+
     private static AppendResult.Committed committed(Wire.Committed wire) {
         return new AppendResult.Committed(
                 Position.of(wire.getFirst()), Position.of(wire.getLast()), wire.getDuplicate());
@@ -214,7 +251,7 @@ public final class FromWire {
         return each("events", wire, FromWire::storedEvent);
     }
 
-    private static long unsigned(String field, long value) {
+    static long unsigned(String field, long value) {
         if (value < 0) throw malformed(field, "must be between 0 and " + Long.MAX_VALUE);
         return value;
     }

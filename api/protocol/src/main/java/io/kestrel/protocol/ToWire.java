@@ -9,6 +9,7 @@ import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -65,7 +66,12 @@ public final class ToWire {
         var wire = Wire.Append.newBuilder().setKey(append.key()).setWantsMissed(append.wantsMissed());
         for (Event event : append.events()) wire.addEvents(event(event));
         for (Clause clause : append.condition().clauses()) wire.addCondition(clause(clause));
-        return wire.build();
+        for (Limit limit : append.limits()) wire.addLimits(limit(limit));
+        return wire.setNeverSent(append.neverSent()).build();
+    }
+
+    public static Wire.Abandon abandon(String key) {
+        return Wire.Abandon.newBuilder().setKey(key).build();
     }
 
     public static Wire.Group group(Group group) {
@@ -80,6 +86,7 @@ public final class ToWire {
         // This module is built for Java 17, which cannot switch over a sealed type.
         if (result instanceof AppendResult.Committed committed) wire.setCommitted(committed(committed));
         else if (result instanceof AppendResult.Conflict conflict) wire.setConflict(conflict(conflict));
+        else if (result instanceof AppendResult.Declined declined) wire.setDeclined(declined(declined));
         else if (result instanceof AppendResult.Refused refused) wire.setRefused(refused(refused));
         else if (result instanceof AppendResult.Invalid invalid) wire.setInvalid(invalid(invalid));
         else wire.setUnknown(Wire.Unknown.newBuilder().setReason(((AppendResult.Unknown) result).reason()));
@@ -154,6 +161,7 @@ public final class ToWire {
     public static Wire.KeyLookup keyLookup(KeyLookup lookup) {
         var wire = Wire.KeyLookup.newBuilder().setHead(lookup.head().value());
         if (lookup.committed() != null) wire.setCommitted(committed(lookup.committed()));
+        if (lookup.declined() != null) wire.setDeclined(declined(lookup.declined()));
         return wire.build();
     }
 
@@ -181,6 +189,32 @@ public final class ToWire {
 
     public static String uuid(@Nullable UUID id) {
         return id == null ? "" : id.toString();
+    }
+
+    private static Wire.Limit limit(Limit limit) {
+        var wire = Wire.Limit.newBuilder().setTaken(query(limit.taken())).setAtMost(limit.atMost());
+        if (!limit.returned().items().isEmpty()) wire.setReturned(query(limit.returned()));
+        return wire.build();
+    }
+
+    private static Wire.Declined declined(AppendResult.Declined declined) {
+        var wire = Wire.Declined.newBuilder()
+                .setPosition(declined.position().value())
+                .setDuplicate(declined.duplicate());
+        if (declined.reason() instanceof AppendResult.BrokenLimit limit) {
+            wire.setLimit(limit.limit())
+                    .setTag(limit.tag())
+                    .setBalance(limit.balance())
+                    .setAtMost(limit.atMost());
+        } else if (declined.reason() instanceof AppendResult.BrokenRule rule) {
+            wire.setRule(rule.rule())
+                    .setTag(rule.tag())
+                    .setBalance(rule.balance())
+                    .setAtMost(rule.atMost());
+        } else {
+            wire.setAbandoned(true);
+        }
+        return wire.build();
     }
 
     private static Wire.Committed committed(AppendResult.Committed committed) {

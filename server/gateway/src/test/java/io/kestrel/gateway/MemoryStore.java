@@ -16,6 +16,10 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
@@ -148,6 +152,11 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
+        return snapshot(consistency, caller).thenApply(snapshot -> new RuleList(snapshot.head(), List.of(), false));
+    }
+
+    @Override
     public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
         return snapshot(Consistency.atLeast(after), caller).thenApply(_ -> new Cursor(query, after));
     }
@@ -207,6 +216,16 @@ final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
         return step("transfer " + id);
+    }
+
+    @Override
+    public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
+    }
+
+    @Override
+    public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.RuleList;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.PingResponse;
@@ -41,6 +42,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
         return current.get().lookUp(key, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
+        return current.get().rules(afterName, consistency, caller);
     }
 
     @Override

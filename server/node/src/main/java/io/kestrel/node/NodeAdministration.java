@@ -3,8 +3,12 @@ package io.kestrel.node;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Verification;
 import io.kestrel.node.api.Administration;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.read.LogExport;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -40,6 +44,16 @@ record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implement
     @Override
     public CompletableFuture<Void> vouch(boolean acceptLoss) {
         return consensus().vouch(acceptLoss);
+    }
+
+    @Override
+    public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
+    }
+
+    @Override
+    public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.RuleList;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.PingResponse;
@@ -52,6 +53,12 @@ record NodeStore(
     @Override
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
         return traffic.read(reads.lookUp(key, consistency, caller));
+    }
+
+    @Override
+    public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
+        return reads.reach(consistency, caller)
+                .thenApply(view -> new RuleList(Position.of(view.head()), List.of(), false));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -51,6 +52,14 @@ public final class RequestCodec {
         return taken(out);
     }
 
+    public static byte[] abandon(String key) {
+        ProtoWriter out = SCRATCH.get().clear();
+        int mark = out.begin(Wire.Request.ABANDON_FIELD_NUMBER);
+        out.text(Wire.Abandon.KEY_FIELD_NUMBER, key);
+        out.end(mark);
+        return taken(out);
+    }
+
     /** Clears the writer now too, or an idle thread would hold on to its last large request. */
     private static byte[] taken(ProtoWriter out) {
         byte[] request = out.toByteArray();
@@ -64,6 +73,16 @@ public final class RequestCodec {
         write(out, Wire.Append.CONDITION_FIELD_NUMBER, append.condition());
         out.text(Wire.Append.KEY_FIELD_NUMBER, append.key());
         out.flag(Wire.Append.WANTS_MISSED_FIELD_NUMBER, append.wantsMissed());
+        for (Limit limit : append.limits()) write(out, Wire.Append.LIMITS_FIELD_NUMBER, limit);
+        out.flag(Wire.Append.NEVER_SENT_FIELD_NUMBER, append.neverSent());
+        out.end(mark);
+    }
+
+    private static void write(ProtoWriter out, int field, Limit limit) {
+        int mark = out.begin(field);
+        write(out, Wire.Limit.TAKEN_FIELD_NUMBER, limit.taken());
+        if (!limit.returned().items().isEmpty()) write(out, Wire.Limit.RETURNED_FIELD_NUMBER, limit.returned());
+        out.number(Wire.Limit.AT_MOST_FIELD_NUMBER, limit.atMost());
         out.end(mark);
     }
 

@@ -135,6 +135,8 @@ public final class AppendCommand implements Callable<Integer> {
                         ExitCode.UNAVAILABLE,
                         "Refused, so nothing was appended: " + refused.reason(),
                         json.put("answer", "refused").put("message", refused.reason()));
+            case AppendResult.Declined declined ->
+                say(ExitCode.FAILED, "Declined: " + declined.explanation(), json.put("answer", "declined"));
             case Unknown(String reason) ->
                 say(
                         ExitCode.UNKNOWN,

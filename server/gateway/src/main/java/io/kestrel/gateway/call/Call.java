@@ -15,9 +15,14 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
@@ -135,6 +140,25 @@ public final class Call {
             if (!(again instanceof AppendResult.Refused)) answer = again;
         }
         return answer;
+    }
+
+    public AppendResult abandon(String key) {
+        Limits.validateKey(key);
+        return commit(Group.abandoning(key)).join().getFirst();
+    }
+
+    public RuleList rules(String afterName, Consistency consistency) {
+        return admission.store().rules(afterName, consistency, caller).join();
+    }
+
+    public Position changeRule(Administration admin, RuleChange change) {
+        Limits.validate(change);
+        return admin.changeRule(change, caller).join();
+    }
+
+    public RuleViolations checkRule(Administration admin, Rule rule, String afterTag) {
+        Limits.validate(RuleChange.set(rule));
+        return admin.checkRule(rule, afterTag, caller).join();
     }
 
     public ReadResult read(Read read) {

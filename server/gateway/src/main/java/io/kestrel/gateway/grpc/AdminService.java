@@ -9,6 +9,7 @@ import io.kestrel.node.api.Administration;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +41,16 @@ final class AdminService {
                         AdminGrpc.getVerifyMethod(),
                         (_, _) -> StatusWire.toWire(AdminRejectedException.await(admin.verify())))
                 .unary(AdminGrpc.getBatchesMethod(), (request, _) -> batches(admission, admin, request))
+                .unary(
+                        AdminGrpc.getChangeRuleMethod(),
+                        (request, call) -> AdminWire.RuleChanged.newBuilder()
+                                .setPosition(call.changeRule(admin, RuleWire.fromWire(request))
+                                        .value())
+                                .build())
+                .unary(
+                        AdminGrpc.getCheckRuleMethod(),
+                        (request, call) -> RuleWire.toWire(
+                                call.checkRule(admin, RuleWire.fromWire(request.getRule()), request.getAfter())))
                 .build();
     }
 

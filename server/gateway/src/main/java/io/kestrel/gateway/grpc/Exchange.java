@@ -219,7 +219,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
             admission.requireHistory(message.pinned());
             charge = admission.admit(client, bytes);
             ExchangeRequest request = from.request();
-            permit.require(request.ask() instanceof ExchangeRequest.Appending ? Grant.APPEND : Grant.READ);
+            permit.require(request.ask().writes() ? Grant.APPEND : Grant.READ);
             pending = new PendingRequest(request, charge, onDone);
             outcome = pending.submit(
                     request, admission, new Caller(client.id(), message.arrivalNanos() + timeoutNanos(request)));

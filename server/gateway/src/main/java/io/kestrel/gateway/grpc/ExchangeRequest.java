@@ -16,13 +16,19 @@ import java.util.Set;
  * @param timeoutMillis 0 for the default
  */
 record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
-    sealed interface Ask {}
+    sealed interface Ask {
+        default boolean writes() {
+            return this instanceof Appending || this instanceof Abandoning;
+        }
+    }
 
     /**
      * @param lone it was sent as an append and not as a group, and is answered so
      * @param keyless the members whose keys were made here, which their answers must carry
      */
     record Appending(Group group, boolean lone, Set<Integer> keyless) implements Ask {}
+
+    record Abandoning(String key) implements Ask {}
 
     record Reading(Read read) implements Ask {}
 
@@ -42,6 +48,7 @@ record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
                         FromWire.group(wire.getGroup()),
                         false,
                         keyless(wire.getGroup().getMembersList()));
+            case ABANDON -> new Abandoning(FromWire.abandon(wire.getAbandon()));
             case READ -> new Reading(FromWire.read(wire.getRead()));
             case LOOK_UP -> {
                 Wire.LookUp lookUp = wire.getLookUp();
@@ -49,7 +56,8 @@ record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
                 yield new LookingUp(lookUp.getKey(), FromWire.consistency(lookUp.hasAtLeast(), lookUp.getAtLeast()));
             }
             case CALL_NOT_SET ->
-                throw InvalidRequestException.malformed("call", "is missing; set append, group, read or look_up");
+                throw InvalidRequestException.malformed(
+                        "call", "is missing; set append, group, abandon, read or look_up");
         };
     }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -41,7 +42,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
 
     PendingRequest(ExchangeRequest request, long charge, Consumer<PendingRequest> onDone) {
         this.id = request.id();
-        this.isAppend = request.ask() instanceof ExchangeRequest.Appending;
+        this.isAppend = request.ask().writes();
         this.charge = charge;
         this.onDone = onDone;
     }
@@ -58,6 +59,12 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
                 if (appending.lone()) Limits.validate(group.members().getFirst());
                 else Limits.validate(group);
                 noteMembers(appending);
+                yield admission.append(group, caller);
+            }
+            case ExchangeRequest.Abandoning(String key) -> {
+                Limits.validateKey(key);
+                Group group = Group.abandoning(key);
+                noteMembers(new ExchangeRequest.Appending(group, true, Set.of()));
                 yield admission.append(group, caller);
             }
             case ExchangeRequest.Reading(Read read) -> {

@@ -14,6 +14,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
@@ -36,7 +37,12 @@ final class StoreService {
                 .raw(EXCHANGE, (call, headers) -> new Exchange(call, transport.currentLoop(), admission).open(headers))
                 .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))
+                .unary(
+                        StoreGrpc.getAbandonMethod(),
+                        (request, call) -> ToWire.appendResult(call.abandon(FromWire.abandon(request))),
+                        StoreService::notAppended)
                 .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
+                .unary(StoreGrpc.getListRulesMethod(), StoreService::listRules)
                 .streaming(PageCodec.SCAN, StoreService::scan)
                 .streaming(PageCodec.SUBSCRIBE, StoreService::subscribe)
                 .build();
@@ -63,6 +69,12 @@ final class StoreService {
         FromWire.requireKnownFields(request);
         return ToWire.keyLookup(
                 call.lookUp(request.getKey(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
+    }
+
+    private static Wire.RuleList listRules(Wire.ListRulesRequest request, Call call) {
+        FromWire.requireKnownFields(request);
+        return RuleWire.toWire(
+                call.rules(request.getAfter(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
     }
 
     private static void scan(Wire.ScanRequest request, Call call, Consumer<EventPage> out) {

@@ -29,6 +29,8 @@ final class TokenCheck implements ServerInterceptor {
             // Each append on an Exchange is checked when it arrives.
             Map.entry("kestrel.v1.Store/Exchange", Grant.READ),
             Map.entry("kestrel.v1.Store/Append", Grant.APPEND),
+            Map.entry("kestrel.v1.Store/Abandon", Grant.APPEND),
+            Map.entry("kestrel.v1.Store/ListRules", Grant.READ),
             Map.entry("kestrel.v1.Store/Read", Grant.READ),
             Map.entry("kestrel.v1.Store/LookUp", Grant.READ),
             Map.entry("kestrel.v1.Store/Scan", Grant.READ),

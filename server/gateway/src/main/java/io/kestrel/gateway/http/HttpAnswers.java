@@ -67,6 +67,7 @@ final class HttpAnswers {
         return switch (answer) {
             case Committed _ -> HttpResponseStatus.OK;
             case Conflict _ -> HttpResponseStatus.CONFLICT;
+            case AppendResult.Declined _ -> HttpResponseStatus.PRECONDITION_FAILED;
             case Unknown _ -> HttpResponseStatus.GATEWAY_TIMEOUT;
             case Refused refused -> {
                 response.header(
@@ -98,6 +99,8 @@ final class HttpAnswers {
                     out.field("error", "refused")
                             .field("message", reason)
                             .field("retryAfterMillis", retryAfter.toMillis());
+                case AppendResult.Declined declined ->
+                    out.field("error", "declined").field("message", declined.explanation());
                 case Unknown(String reason) ->
                     out.field("error", "unknown").field("message", reason).field("key", key);
                 case Invalid(Invalid.Kind kind, String field, String message) ->

@@ -57,6 +57,8 @@ final class UmaAppend {
                 case AppendResult.Conflict conflict -> reconsider((AppendResult.BrokenClause) conflict.cause());
                 case AppendResult.Refused refused ->
                     throw new UnavailableException(refused.reason(), refused.retryAfter());
+                case AppendResult.Declined declined ->
+                    throw InvalidRequestException.malformed("events", declined.explanation());
                 case AppendResult.Unknown unknown -> throw UmaWire.unknown(unknown.reason(), key);
                 case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
             }

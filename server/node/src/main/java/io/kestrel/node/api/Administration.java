@@ -2,6 +2,9 @@ package io.kestrel.node.api;
 
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import java.util.List;
@@ -29,6 +32,15 @@ public interface Administration {
      * and says what is at stake, unless {@code acceptLoss}.
      */
     CompletableFuture<Void> vouch(boolean acceptLoss);
+
+    /**
+     * Gives the position after which the change holds. After an {@link UnavailableException} it may or may not take effect,
+     * and sending the same change again settles that.
+     */
+    CompletableFuture<Position> changeRule(RuleChange change, Caller caller);
+
+    /** Checks the next few of the rule's tags, those after {@code afterTag}, as of a fresh head. The rule need not be in force. */
+    CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller);
 
     /** Reads all of this node's data now, repairs what it can, and compares its hash chain with the other voters'. */
     CompletableFuture<Verification> verify();

@@ -10,6 +10,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.RuleList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * with {@link UnavailableException} or {@link InvalidRequestException}.
  */
 public interface EventStore {
-    /** One answer for each member, by the caller's deadline. This future never fails. */
+    /** One answer for each member, by the caller's deadline. This future never fails. It also takes {@link Group#abandoning}. */
     CompletableFuture<List<AppendResult>> append(Group group, Caller caller);
 
     /**
@@ -36,6 +37,9 @@ public interface EventStore {
     CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller);
 
     CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller);
+
+    /** The rules whose names come after {@code afterName}, as many as fit in one answer. */
+    CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller);
 
     /** Completes once this node has reached {@code after}. The caller's deadline bounds only that wait. */
     CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller);

@@ -11,6 +11,7 @@ public final class CallCounters {
     private final LongAdder committed = new LongAdder();
     private final LongAdder duplicate = new LongAdder();
     private final LongAdder conflict = new LongAdder();
+    private final LongAdder declined = new LongAdder();
     private final LongAdder refused = new LongAdder();
     private final LongAdder unknown = new LongAdder();
     private final LongAdder invalid = new LongAdder();
@@ -41,6 +42,8 @@ public final class CallCounters {
                                 duplicate.sum(),
                                 "conflict",
                                 conflict.sum(),
+                                "declined",
+                                declined.sum(),
                                 "refused",
                                 refused.sum(),
                                 "unknown",
@@ -60,6 +63,7 @@ public final class CallCounters {
         return switch (answer) {
             case AppendResult.Committed done -> done.duplicate() ? duplicate : committed;
             case AppendResult.Conflict _ -> conflict;
+            case AppendResult.Declined _ -> declined;
             case AppendResult.Refused _ -> refused;
             case AppendResult.Unknown _ -> unknown;
             case AppendResult.Invalid _ -> invalid;

@@ -123,6 +123,7 @@ final class BareShop extends TestBedShop {
                         conflicts++;
                         read();
                     }
+                    case AppendResult.Declined declined -> throw new IllegalStateException(declined.explanation());
                     case AppendResult.Unknown _ -> append(sale, true);
                     case AppendResult.Refused refused
                     when inDoubt ->

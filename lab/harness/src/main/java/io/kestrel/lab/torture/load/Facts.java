@@ -74,6 +74,7 @@ final class Facts {
                 new Answer.Committed(done.first().value(), done.last().value(), done.duplicate());
             case AppendResult.Conflict conflict -> conflict(conflict);
             case AppendResult.Refused refused -> new Answer.Refused(refused.reason());
+            case AppendResult.Declined declined -> throw new IllegalStateException(declined.explanation());
             case AppendResult.Unknown unknown -> new Answer.Unknown(unknown.reason());
             case AppendResult.Invalid invalid ->
                 new Answer.Invalid(reason(invalid.kind()), invalid.field() + ": " + invalid.message());

@@ -1,0 +1,63 @@
+package io.kestrel.model;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Keeps a balance between zero and {@code atMost}. The balance is the number of events that match {@code taken}, less those
+ * that match {@code returned}, over all history. The store works it out at the commit, so a limit needs no read and causes
+ * no conflict.
+ *
+ * @param returned unlike other queries, it matches nothing if it has no items
+ */
+public record Limit(Query taken, Query returned, long atMost) {
+    private static final Query NOTHING = new Query(List.of());
+
+    public Limit {
+        Objects.requireNonNull(taken, "taken");
+        Objects.requireNonNull(returned, "returned");
+        if (atMost < 0) throw InvalidRequestException.malformed("atMost", "must be 0 or more, but is " + atMost);
+    }
+
+    /** A limit on something that never comes back. */
+    public static Limit atMost(long atMost, Query taken) {
+        return new Limit(taken, NOTHING, atMost);
+    }
+
+    /** The same limit, with each event that matches {@code newReturned} giving one unit back. */
+    public Limit less(Query newReturned) {
+        return new Limit(taken, newReturned, atMost);
+    }
+
+    public boolean takes(Event event) {
+        return taken.matches(event);
+    }
+
+    public boolean returns(Event event) {
+        return !returned.items().isEmpty() && returned.matches(event);
+    }
+
+    /** What appending these events would add to the balance. */
+    public int change(List<Event> events) {
+        int change = 0;
+        for (int i = 0; i < events.size(); i++) {
+            if (takes(events.get(i))) change++;
+            if (returns(events.get(i))) change--;
+        }
+        return change;
+    }
+
+    /** The first tag that every item of {@code taken} has, which is what a Declined names. Empty if there is none. */
+    public String tag() {
+        if (taken.items().isEmpty()) return "";
+        for (String tag : taken.items().get(0).tags()) {
+            if (taken.items().stream().allMatch(item -> item.tags().contains(tag))) return tag;
+        }
+        return "";
+    }
+
+    /** A change that leaves a balance as it is, or moves it towards its range, passes even if it ends outside. */
+    public static boolean allows(long balance, int change, long atMost) {
+        return change > 0 ? balance + change <= atMost : change == 0 || balance + change >= 0;
+    }
+}
