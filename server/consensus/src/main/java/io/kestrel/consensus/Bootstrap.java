@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Identity.Stage;
@@ -101,17 +102,17 @@ final class Bootstrap {
     }
 
     /** The history that an empty node should take up, given what it has heard, or null if that is not yet clear. */
-    static @Nullable Report chooseHistory(Collection<Report> reports) {
-        List<Report> founded =
+    static @Nullable PeerStatus chooseHistory(Collection<PeerStatus> reports) {
+        List<PeerStatus> founded =
                 reports.stream().filter(report -> report.history() != null).toList();
-        if (founded.stream().map(Report::history).distinct().count() == 1) return founded.getFirst();
+        if (founded.stream().map(PeerStatus::history).distinct().count() == 1) return founded.getFirst();
         return founded.stream()
                 .filter(report -> !report.leader().isEmpty())
                 .findFirst()
                 .orElse(null);
     }
 
-    boolean isPledgedTo(Report report) {
+    boolean isPledgedTo(PeerStatus report) {
         Identity known = folder.identity();
         return known != null && known.history().equals(report.history());
     }

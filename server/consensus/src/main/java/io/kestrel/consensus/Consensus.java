@@ -118,13 +118,18 @@ public interface Consensus extends AutoCloseable {
     @Nullable
     String waitingFor();
 
+    /** What an operator should put right, although the node serves. */
+    default List<String> warnings() {
+        return List.of();
+    }
+
     /** Figures for operators, as JSON-like values. */
     Map<String, Object> details();
 
     /** Founds the cluster, or finishes a founding that was interrupted. Every voter must be running and empty. */
     CompletableFuture<UUID> found();
 
-    /** Completes once the new voter has caught up and counts. Like the two below, it works on any voter. */
+    /** Completes once the new voter has caught up, could serve appends, and counts. Like the two below, it works on any voter. */
     CompletableFuture<Void> addVoter(String id, String peerAddress);
 
     CompletableFuture<Void> removeVoter(String id);

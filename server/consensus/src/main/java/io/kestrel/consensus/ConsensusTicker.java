@@ -1,5 +1,7 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.AgreedFormat;
@@ -7,18 +9,11 @@ import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.RaftHost;
-import io.kestrel.consensus.rejoin.Campaign;
-import io.kestrel.consensus.rejoin.Incarnation;
-import io.kestrel.consensus.rejoin.LogPoint;
-import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.read.DamagedLogException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -28,50 +23,47 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that keeps a voter's time. It never waits for a disk or for Raft's lock, so it can still send heartbeats, hold a pre-vote and
- * hand over when those are stuck.
+ * The thread that keeps a voter's time. It never waits for a disk or for Raft's lock, so it can still tick the core, which
+ * sends heartbeats, holds a pre-vote and hands over, when those are stuck.
  */
 final class ConsensusTicker implements RaftHost {
     private static final Logger LOG = LoggerFactory.getLogger(ConsensusTicker.class);
     private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long CONNECT_INTERVAL_NANOS = 500 * MILLISECOND;
     private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
 
     private final VoterContext context;
     private final DataFolder folder;
     private final SegmentLog log;
     private final Consumer<Throwable> onFatal;
-    private final Canvass preVote;
+    private final CoreDriver driver;
     private final Bootstrap bootstrap;
     private final BackgroundTask files;
-    private final Search search;
+    private final HistorySearch historySearch;
     private final Checkpointer checkpointer;
     private final FormatUpgrade formatUpgrade;
     private final Thread thread;
-    private final long startedMillis = System.currentTimeMillis();
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable CommitListener listener;
     private volatile @Nullable Raft raft;
     private volatile @Nullable Membership membership;
-    private volatile @Nullable Leadership leadership;
     private volatile @Nullable String trouble;
+    private volatile long leaderSeenTerm;
     private volatile boolean historySaved;
     private volatile boolean toleratesNoRollback = true;
+    private long nextConnectNanos;
+    private long loggedTerm;
 
     ConsensusTicker(VoterContext context, DataFolder folder, SegmentLog log, Consumer<Throwable> onFatal) {
         this.context = context;
         this.folder = folder;
         this.log = log;
         this.onFatal = onFatal;
-        preVote = new Canvass(
-                context.network(),
-                context.addresses(),
-                context.options().electionTimeout().multipliedBy(2),
-                this::report,
-                context.self().rejoin());
+        driver = new CoreDriver(context, folder, this::onFatal);
         bootstrap = new Bootstrap(context, folder, log, this::onHistory);
 
         files = new BackgroundTask(context.pool(), this::onFatal);
-        search = new Search(context, preVote, this::report, new BackgroundTask(context.pool(), this::onFatal));
+        historySearch = new HistorySearch(context, driver);
         checkpointer = new Checkpointer(context, folder, log, files);
         formatUpgrade = new FormatUpgrade(context);
         thread = Thread.ofPlatform().daemon().name(context.id() + "-consensus").unstarted(this::run);
@@ -80,11 +72,8 @@ final class ConsensusTicker implements RaftHost {
 
     void start(CommitListener listener) {
         this.listener = listener;
-        preVote.serve(() -> LockSupport.unpark(thread));
+        driver.serve();
         bootstrap.serve();
-        context.network().onControlLaneClosed(peer -> {
-            if (context.watch().onGone(peer)) LockSupport.unpark(thread);
-        });
         thread.start();
     }
 
@@ -103,8 +92,8 @@ final class ConsensusTicker implements RaftHost {
         return bootstrap;
     }
 
-    Map<String, Report> peers() {
-        return preVote.latest();
+    CoreDriver driver() {
+        return driver;
     }
 
     FormatUpgrade formatUpgrade() {
@@ -122,49 +111,9 @@ final class ConsensusTicker implements RaftHost {
         return toleratesNoRollback;
     }
 
-    boolean isRemoved() {
-        return search.isRemoved();
-    }
-
-    /** Null unless this node leads. */
-    @Nullable
-    Leadership leadership() {
-        Raft running = raft;
-        Campaign<?> won = running == null ? null : running.leadership();
-        if (running == null || won == null) return null;
-        Leadership known = leadership;
-        if (known == null || known.term() != won.term()) known = beginLeading(running, won);
-        return known.isCurrent() ? known : null;
-    }
-
-    private synchronized Leadership beginLeading(Raft running, Campaign<?> won) {
-        Leadership known = leadership;
-        if (known != null && known.term() >= won.term()) return known;
-        LOG.info("{} leads term {}", context.id(), won.term());
-        known = new Leadership(context, running, won);
-        leadership = known;
-        return known;
-    }
-
-    Report report() {
-        Raft running = raft;
-        Identity identity = folder.identity();
-        Leadership leading = leadership();
-        boolean wantsLeader = context.watch().wantsLeader() && leading == null && running != null;
-        return new Report(
-                context.id(),
-                incarnation(),
-                folder.history(),
-                identity == null ? Map.of() : identity.founders(),
-                running == null ? 0 : running.term(),
-                running == null ? new LogPoint(0, 0) : running.lastEntry(),
-                running == null ? Voters.NONE : running.voters(),
-                leading != null
-                        ? context.id()
-                        : Objects.requireNonNullElse(context.watch().leader(), ""),
-                wantsLeader,
-                context.self().health(),
-                startedMillis);
+    /** The term that this node leads, or 0. */
+    long leadingTerm() {
+        return raft instanceof Raft running ? driver.leadingTerm(running) : 0;
     }
 
     private void onHistory() {
@@ -178,10 +127,11 @@ final class ConsensusTicker implements RaftHost {
         try {
             while (!context.self().isStopped() && !failed.get()) {
                 context.clock().advance();
+                driver.tick();
                 Raft running = raft;
                 if (running != null) supervise(running);
                 else if (historySaved) files.start(this::startRaft);
-                else search.forHistory(bootstrap, files);
+                else historySearch.tick(bootstrap, files);
                 LockSupport.parkNanos(PauseAwareClock.TICK.toNanos());
             }
         } catch (RuntimeException | Error e) {
@@ -203,10 +153,8 @@ final class ConsensusTicker implements RaftHost {
                     this,
                     context.pool());
             context.self().watchDamage(started::hinderedByDamageNanos);
-            context.network()
-                    .serveWithinHistory(
-                            ConsensusServices.HEARTBEAT, request -> onHeartbeat(started, Pulse.parse(request)));
-            Membership changes = new Membership(context, started, preVote, this::leadership);
+            driver.start(started, listener);
+            Membership changes = new Membership(context, started, driver);
             changes.serve();
             membership = changes;
             trouble = null;
@@ -218,41 +166,20 @@ final class ConsensusTicker implements RaftHost {
         }
     }
 
-    private CompletableFuture<byte[]> onHeartbeat(Raft running, Pulse heartbeat) {
-        if (!heartbeat.addressee().equals(context.id()))
-            throw new MalformedException("this is " + context.id() + ", not " + heartbeat.addressee());
-        Incarnation before = incarnation();
-        long term = running.term();
-        if (heartbeat.term() >= term) {
-            context.watch().onHeartbeat(heartbeat.leader(), heartbeat.term());
-            running.learnCommit(new LogPoint(heartbeat.commitIndex(), heartbeat.term()));
-        }
-        return CompletableFuture.completedFuture(new Pulse.Echo(
-                        before,
-                        term,
-                        running.durableIndex(),
-                        context.self().health(),
-                        context.self().isWellPlaced(),
-                        context.clock().nanos())
-                .toBytes());
-    }
-
     private void supervise(Raft running) {
         toleratesNoRollback = !context.quorum().toleratesARollbackAmong(running.recentVoters());
-        Leadership leading = leadership();
-        if (leading != null) {
-            context.watch().onHeartbeat(context.id(), leading.term());
-            leading.tick();
-            formatUpgrade.tick(running, leading.term());
-        } else {
-            context.watch().onGone(context.id());
+        long term = leadingTerm();
+        if (term > loggedTerm) {
+            loggedTerm = term;
+            LOG.info("{} leads term {}", context.id(), term);
         }
-        if (leading == null && context.watch().wantsLeader()) {
-            search.forLeader(running, () -> LockSupport.unpark(thread));
-        } else {
-            search.rest(running.voters());
+        if (term != 0) formatUpgrade.tick(running, term);
+        if (context.clock().nanos() >= nextConnectNanos) {
+            nextConnectNanos = context.clock().nanos() + CONNECT_INTERVAL_NANOS;
+            driver.transport().keepConnected(running.recentVoters().all());
+            // Also while it has a leader: a foreign disk from a cluster of one is its own.
+            ForeignHistory.check(context.options(), context.network(), Objects.requireNonNull(folder.history()));
         }
-        context.self().setWellPlaced(Promptness.isWellPlaced(context, running.recentVoters(), preVote));
         running.reviewHeldReplies();
         checkpointer.tick(running);
     }
@@ -260,6 +187,7 @@ final class ConsensusTicker implements RaftHost {
     /** Blocks. */
     void stop() {
         context.self().stop();
+        driver.stop();
         LockSupport.unpark(thread);
         List.of(
                         ConsensusServices.PEER_STATUS,
@@ -280,10 +208,6 @@ final class ConsensusTicker implements RaftHost {
         return failed.get();
     }
 
-    private Incarnation incarnation() {
-        return context.self().incarnation();
-    }
-
     @Override
     public AgreedFormat format() {
         return context.format();
@@ -296,18 +220,20 @@ final class ConsensusTicker implements RaftHost {
 
     @Override
     public void onLeaderSeen(String leader, long term) {
-        context.watch().onLeaderSeen(leader, term);
+        // It comes with every message of entries, and is news once a term.
+        if (term == leaderSeenTerm) return;
+        leaderSeenTerm = term;
+        driver.step(core -> core.onEntriesFrom(leader, term));
     }
 
     @Override
     public void onElection() {
-        context.watch().onElection();
+        driver.step(VoterCore::onElection);
     }
 
     @Override
     public void onApplied(long index) {
-        Leadership leading = leadership();
-        if (leading != null) leading.onApplied(index);
+        driver.step(core -> core.onApplied(index));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.raft.RaftReply;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Rejoin;
@@ -15,8 +16,6 @@ final class LocalVoterState {
     private final long stallLimitNanos;
     private final Rejoin<RaftReply> rejoin;
     private volatile LongSupplier hinderedByDamageNanos = () -> 0;
-    private volatile boolean wellPlaced;
-    private volatile @Nullable String heir;
     private volatile boolean stopped;
 
     LocalVoterState(SegmentLog log, Duration diskStallLimit, Rejoin<RaftReply> rejoin) {
@@ -64,23 +63,8 @@ final class LocalVoterState {
         return hinderedByDamageNanos.getAsLong() > stallLimitNanos;
     }
 
-    /** See {@link Promptness#isWellPlaced}. */
-    boolean isWellPlaced() {
-        return wellPlaced;
-    }
-
-    void setWellPlaced(boolean wellPlaced) {
-        this.wellPlaced = wellPlaced;
-    }
-
-    /** The voter that this node is handing over to. */
-    @Nullable
-    String heir() {
-        return heir;
-    }
-
-    void setHeir(@Nullable String heir) {
-        this.heir = heir;
+    long pendingWriteNanos() {
+        return log.pendingWriteNanos();
     }
 
     void stop() {

@@ -1,5 +1,7 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -16,27 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class NotReadyMessages {
     private NotReadyMessages() {}
 
-    /** A peer that follows a leader, and is at least as far on, does not count this node as a voter. */
-    static boolean showsRemoval(Report own, Collection<Report> peers) {
-        return peers.stream()
-                .anyMatch(peer -> peer.standing() == Standing.CONFIRMED
-                        && !peer.leader().isEmpty()
-                        && peer.lastEntry().compareTo(own.lastEntry()) >= 0
-                        && !peer.voters().contains(own.id()));
-    }
-
     static String notAVoter(Member self) {
         return "%s is not a voter: it was removed, or has not been added yet. Stop it, or add it with `kestrel member add %s %s`."
                 .formatted(self.id(), self.id(), self.peerAddress());
     }
 
-    static String unfounded(Collection<String> voters, String self, Map<String, Report> peers) {
+    static String unfounded(Collection<String> voters, String self, Map<String, PeerStatus> peers) {
         return "this node's folder is empty, and it has met no node that has a history. "
                 + unreachable(voters, self, peers)
                 + "If the cluster is new, start every voter and run `kestrel init --connect NODE`.";
     }
 
-    static String restored(Collection<String> voters, String self, Map<String, Report> peers) {
+    static String restored(Collection<String> voters, String self, Map<String, PeerStatus> peers) {
         if (peers.values().stream().anyMatch(peer -> peer.history() != null)) {
             return "this node holds a restored backup, which never joins a cluster that exists. "
                     + "Restore on every voter to found a new one, or empty this folder to catch up with the others.";
@@ -45,23 +38,23 @@ final class NotReadyMessages {
                 + "When every voter is running on the same backup, run `kestrel init --connect NODE`.";
     }
 
-    private static String unreachable(Collection<String> voters, String self, Map<String, Report> peers) {
+    private static String unreachable(Collection<String> voters, String self, Map<String, PeerStatus> peers) {
         List<String> silent = voters.stream()
                 .filter(voter -> !voter.equals(self) && !peers.containsKey(voter))
                 .toList();
         return silent.isEmpty() ? "" : "It cannot reach " + String.join(", ", silent) + ". ";
     }
 
-    static String leaderless(Report own, Map<String, Report> peers, Voters voters, Quorum quorum) {
-        Map<String, Report> reports = new TreeMap<>(peers);
+    static String leaderless(PeerStatus own, Map<String, PeerStatus> peers, Voters voters, Quorum quorum) {
+        Map<String, PeerStatus> reports = new TreeMap<>(peers);
         reports.put(own.id(), own);
-        for (Report peer : peers.values()) {
+        for (PeerStatus peer : peers.values()) {
             if (!peer.leader().isEmpty())
                 return "word from the leader: %s follows %s, but this node does not hear from it."
                         .formatted(peer.id(), peer.leader());
         }
         Function<String, @Nullable Standing> able = voter -> {
-            Report report = reports.get(voter);
+            PeerStatus report = reports.get(voter);
             return report == null || report.health() == Health.STALLED ? null : report.standing();
         };
         if (quorum.reached(voters, able)) return "an election.";
@@ -91,7 +84,7 @@ final class NotReadyMessages {
                 + " `kestrel member vouch --connect NODE` on that node.";
     }
 
-    static String riskOfVouching(Report own, long position, Map<String, Report> peers, Voters voters) {
+    static String riskOfVouching(PeerStatus own, long position, Map<String, PeerStatus> peers, Voters voters) {
         List<String> others = those(voters, voter -> !voter.equals(own.id())).stream()
                 .map(voter -> voter + holding(own, peers.get(voter)))
                 .toList();
@@ -107,7 +100,7 @@ final class NotReadyMessages {
                         position);
     }
 
-    private static String holding(Report own, @Nullable Report peer) {
+    private static String holding(PeerStatus own, @Nullable PeerStatus peer) {
         if (peer == null) return " has not answered lately, and may hold more";
         long more = peer.lastEntry().index() - own.lastEntry().index();
         return more > 0 ? " holds %d entries more".formatted(more) : " holds no more";

@@ -4,6 +4,7 @@ import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.Member;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -23,28 +24,32 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
             return "a newer release. " + tooOld;
         if (voter.history() == null) {
             return ticker.bootstrap().isRestored()
-                    ? NotReadyMessages.restored(voters.all(), context.id(), ticker.peers())
-                    : NotReadyMessages.unfounded(voters.all(), context.id(), ticker.peers());
+                    ? NotReadyMessages.restored(
+                            voters.all(), context.id(), ticker.driver().peers())
+                    : NotReadyMessages.unfounded(
+                            voters.all(), context.id(), ticker.driver().peers());
         }
         if (ticker.raft() == null)
             return Objects.requireNonNullElse(ticker.trouble(), "the end of the log to be read.");
         String diskTrouble = context.self().diskTrouble();
         if (diskTrouble != null) return diskTrouble;
         boolean caughtUp = context.self().standing() == Standing.CONFIRMED;
-        if (ticker.isRemoved() || (caughtUp && !voter.isVoter()))
+        if (ticker.driver().isRemoved() || (caughtUp && !voter.isVoter()))
             return NotReadyMessages.notAVoter(context.network().self());
         Member leader = voter.leader();
         if (leader == null)
-            return NotReadyMessages.leaderless(ticker.report(), ticker.peers(), voters, context.quorum());
+            return NotReadyMessages.leaderless(
+                    ticker.driver().status(), ticker.driver().peers(), voters, context.quorum());
         if (caughtUp) return null;
         if (leader.id().equals(context.id())) return "this node to apply its own log. It does so by itself.";
         return "this node to catch up with " + leader.id() + ". It does so by itself.";
     }
 
-    /** Blocks until the node stops, and logs each hindrance that is there at two looks in a row. */
+    /** Blocks until the node stops, and logs each hindrance that is there at two looks in a row, and each new warning. */
     void logThoseThatLast() {
         String before = null;
         String logged = null;
+        List<String> warned = List.of();
         while (!context.self().isStopped()) {
             String now = describe();
             if (now != null && now.equals(before) && !now.equals(logged)) {
@@ -53,6 +58,9 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
             }
             if (now == null) logged = null;
             before = now;
+            List<String> warnings = voter.warnings();
+            if (!warnings.equals(warned)) warnings.forEach(LOG::warn);
+            warned = warnings;
             LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
         }
     }

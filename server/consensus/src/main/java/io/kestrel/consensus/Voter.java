@@ -1,6 +1,9 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.Membership.Change;
+import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.MembershipChange.Command;
+import io.kestrel.consensus.core.MembershipChange.Kind;
+import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -59,7 +62,6 @@ final class Voter implements Consensus {
         folder.recover(log);
         Identity identity = folder.identity();
         boolean whole = identity != null && folder.history() != null && !identity.lostData();
-        PauseAwareClock clock = new PauseAwareClock();
         Quorum quorum = options.rollbackTolerance().isPresent()
                 ? new Quorum(options.rollbackTolerance().getAsInt())
                 : Quorum.LARGEST_MINORITY;
@@ -73,8 +75,7 @@ final class Voter implements Consensus {
                 new AddressBook(options.voters(), folder.bootCheckpoint().addresses()),
                 format,
                 new LocalVoterState(log, options.diskStallLimit(), new Rejoin<>(id, incarnation, quorum)),
-                clock,
-                new LeaderWatch(options.electionTimeout(), clock::nanos),
+                new PauseAwareClock(),
                 newPool(id));
         ticker = new ConsensusTicker(context, folder, log, onFatal);
         notReadyReason = new NotReadyReason(this, context, ticker);
@@ -124,8 +125,12 @@ final class Voter implements Consensus {
 
     @Override
     public CompletableFuture<Long> confirmLeadership() {
-        Leadership leadership = ticker.leadership();
-        return leadership == null ? notLeading() : leadership.confirm();
+        if (!(ticker.raft() instanceof Raft raft)) return notLeading();
+        return ticker.driver().readIndex().thenCompose(result -> switch (result) {
+            case Completion.Succeeded(long index) -> raft.whenApplied(index);
+            case Completion.TryLater(String reason) -> CompletableFuture.failedFuture(Raft.unavailable(reason));
+            case Completion.Impossible _, Completion.AskSuccessor _ -> notLeading();
+        });
     }
 
     @Override
@@ -143,7 +148,9 @@ final class Voter implements Consensus {
 
     boolean isVoter() {
         Raft raft = ticker.raft();
-        return raft != null && !ticker.isRemoved() && raft.recentVoters().contains(context.id());
+        return raft != null
+                && !ticker.driver().isRemoved()
+                && raft.recentVoters().contains(context.id());
     }
 
     @Override
@@ -161,7 +168,7 @@ final class Voter implements Consensus {
     @Override
     public NodeStatus.Role role() {
         Raft raft = ticker.raft();
-        if (ticker.leadership() != null) return NodeStatus.Role.LEADER;
+        if (ticker.leadingTerm() != 0) return NodeStatus.Role.LEADER;
         return raft != null && raft.isCandidate() ? NodeStatus.Role.CANDIDATE : NodeStatus.Role.FOLLOWER;
     }
 
@@ -173,8 +180,8 @@ final class Voter implements Consensus {
 
     @Override
     public @Nullable Member leader() {
-        if (ticker.leadership() != null) return member(context.id());
-        String leader = context.watch().leader();
+        if (ticker.leadingTerm() != 0) return member(context.id());
+        String leader = ticker.driver().knownLeader();
         return leader == null
                         || leader.equals(context.id())
                         || context.addresses().of(leader) == null
@@ -184,7 +191,7 @@ final class Voter implements Consensus {
 
     @Override
     public @Nullable Member heir() {
-        return context.self().heir() instanceof String heir ? member(heir) : null;
+        return ticker.driver().heir() instanceof String heir ? member(heir) : null;
     }
 
     @Override
@@ -226,6 +233,17 @@ final class Voter implements Consensus {
     }
 
     @Override
+    public List<String> warnings() {
+        Voters voters = voters();
+        List<PeerStatus> others = ticker.driver().peers().values().stream()
+                .filter(peer -> voters.contains(peer.id()))
+                .toList();
+        return Stream.ofNullable(RollbackTolerances.disagreement(
+                        ticker.driver().status(), others, voters.current().size()))
+                .toList();
+    }
+
+    @Override
     public Map<String, Object> details() {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("standing", context.self().standing().name().toLowerCase(Locale.ROOT));
@@ -233,6 +251,7 @@ final class Voter implements Consensus {
         details.put(
                 "rollbackTolerance",
                 context.quorum().toleranceAmong(voters().current().size()));
+        ticker.driver().impairment().ifPresent(reason -> details.put("unfitToLead", reason));
         details.put("voterVersions", ticker.formatUpgrade().details(voters().all()));
         details.put("bootIndex", bootIndex());
         details.put("filesSetAside", folder.setAsideAtStart());
@@ -253,24 +272,24 @@ final class Voter implements Consensus {
 
     @Override
     public CompletableFuture<Void> addVoter(String id, String peerAddress) {
-        return change(Change.ADD, id, peerAddress);
+        return change(Kind.ADD, id, peerAddress);
     }
 
     @Override
     public CompletableFuture<Void> removeVoter(String id) {
-        return change(Change.REMOVE, id, "");
+        return change(Kind.REMOVE, id, "");
     }
 
     @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
-        return change(Change.TRANSFER, Objects.requireNonNullElse(id, ""), "");
+        return change(Kind.TRANSFER, Objects.requireNonNullElse(id, ""), "");
     }
 
-    private CompletableFuture<Void> change(Change change, String id, String address) {
+    private CompletableFuture<Void> change(Kind kind, String id, String address) {
         Membership membership = ticker.membership();
         return membership == null
                 ? notLeading()
-                : CompletableFuture.runAsync(() -> membership.request(change, id, address), context.pool());
+                : CompletableFuture.runAsync(() -> membership.request(new Command(kind, id, address)), context.pool());
     }
 
     @Override
@@ -280,8 +299,11 @@ final class Voter implements Consensus {
                     "node", context.id() + " is empty and has met no cluster, so there is nothing to vouch for"));
         }
         if (context.self().standing() == Standing.LOST_DATA && !acceptLoss) {
-            String risk =
-                    NotReadyMessages.riskOfVouching(ticker.report(), log.head().position(), ticker.peers(), voters());
+            String risk = NotReadyMessages.riskOfVouching(
+                    ticker.driver().status(),
+                    log.head().position(),
+                    ticker.driver().peers(),
+                    voters());
             return CompletableFuture.failedFuture(InvalidRequestException.malformed("acceptLoss", risk));
         }
         LOG.warn(
@@ -300,17 +322,13 @@ final class Voter implements Consensus {
 
     @Override
     public void retire() {
-        if (!retired.compareAndSet(false, true)) return;
-        Leadership leadership = ticker.leadership();
-        String successor = leadership == null || ticker.hasFailed() ? null : leadership.bestSuccessor();
-        if (leadership != null && successor != null) {
-            // If this fails, the others notice the closed connection and elect one of themselves.
-            CompletableFuture.supplyAsync(() -> leadership.handOverTo(successor), context.pool())
-                    .completeOnTimeout(
-                            false, 2 * context.options().electionTimeout().toMillis(), TimeUnit.MILLISECONDS)
-                    .exceptionally(_ -> false)
-                    .join();
-        }
+        if (!retired.compareAndSet(false, true) || ticker.hasFailed()) return;
+        // If this fails, the others notice the closed connection and elect one of themselves.
+        ticker.driver()
+                .retire()
+                .completeOnTimeout(
+                        Completion.DONE, 2 * context.options().electionTimeout().toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     @Override

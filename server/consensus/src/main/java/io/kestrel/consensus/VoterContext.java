@@ -20,7 +20,6 @@ record VoterContext(
         AgreedFormat format,
         LocalVoterState self,
         PauseAwareClock clock,
-        LeaderWatch watch,
         Executor pool) {
     /** For the pool's threads only. */
     boolean await(Duration limit, BooleanSupplier condition) {

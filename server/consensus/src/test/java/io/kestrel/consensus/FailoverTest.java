@@ -3,17 +3,10 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.consensus.rejoin.Incarnation;
-import io.kestrel.consensus.rejoin.LogPoint;
-import io.kestrel.consensus.rejoin.Quorum;
-import io.kestrel.consensus.rejoin.Standing;
-import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,24 +77,6 @@ class FailoverTest {
 
             assertThat(cluster.leader()).isEqualTo(veteran);
         }
-    }
-
-    @Test
-    void ofTwoEqualLogsTheOlderProcessStandsFirst() {
-        Report young = doubter("n1", 2_000);
-        Report old = doubter("n2", 1_000);
-
-        assertThat(new Elector(Quorum.LARGEST_MINORITY, NEVER).shouldStand(old, Map.of("n1", young), 0))
-                .isTrue();
-        assertThat(new Elector(Quorum.LARGEST_MINORITY, NEVER).shouldStand(young, Map.of("n2", old), 0))
-                .isFalse();
-    }
-
-    private static Report doubter(String id, long startedMillis) {
-        var voters = Voters.of(List.of("n1", "n2", "n3"));
-        var incarnation = new Incarnation(1, Standing.CONFIRMED);
-        return new Report(
-                id, incarnation, null, Map.of(), 1, new LogPoint(1, 1), voters, "", true, Health.FIT, startedMillis);
     }
 
     @Test

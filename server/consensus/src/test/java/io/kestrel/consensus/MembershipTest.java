@@ -3,11 +3,15 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.model.Member;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipTest {
     @TempDir
@@ -113,6 +117,88 @@ class MembershipTest {
             Eventually.result(leader.consensus().addVoter(removed.id, removed.address));
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a");
+        }
+    }
+
+    @Test
+    void aLeaderHandsOverBeforeItIsRemoved() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode removed = cluster.leader();
+            long term = removed.consensus().term();
+            cluster.commit("a");
+            long before = removed.raft().lastIndex();
+
+            Eventually.result(removed.consensus().removeVoter(removed.id));
+
+            assertThat(cluster.leader().raft().lastIndex())
+                    .as("the next leader's first entry, and the two of the change")
+                    .isGreaterThanOrEqualTo(before + 3);
+            assertThat(cluster.leader().log().termAt(before + 1)).isGreaterThan(term);
+        }
+    }
+
+    /** No operator can ask for this. But a voter that is being removed can win an election, and then finishes the change. */
+    @ParameterizedTest
+    @CsvSource({"3, true", "4, true", "2, false"})
+    void aLeaderThatAloneHoldsTheEntryThatRemovesItStandsAgain(int voters, boolean allRestart) {
+        try (var cluster = TestCluster.founded(directory, voters)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode leader = cluster.leader();
+            List<TestNode> rest = cluster.others(leader);
+            List<String> restIds = rest.stream().map(node -> node.id).toList();
+            // The joint entry is sent and acknowledged. Slow answers leave time to cut the wires before the final one.
+            cluster.wires.slowAnswersTo(leader.address, Duration.ofMillis(80));
+            long before = leader.raft().lastIndex();
+            leader.raft().changeVoters(leader.consensus().term(), restIds);
+            cluster.await(
+                    "the joint entry",
+                    () -> rest.stream().allMatch(node -> node.log().lastIndex() > before));
+            rest.forEach(node -> cluster.wires.cutOneWay(leader.address, node.address));
+            cluster.await(
+                    "the final entry, or the end of the term",
+                    () -> leader.log().lastIndex() > before + 1 || !leader.leads());
+
+            if (allRestart) {
+                cluster.nodes.forEach(cluster::isolate);
+                cluster.nodes.forEach(TestNode::kill);
+            } else {
+                cluster.await("it to give up", () -> !leader.raft().isInOffice());
+                rest.forEach(node -> leader.network().hangUp(node.address, Lane.ENTRIES));
+            }
+            cluster.wires.mend();
+            if (allRestart) cluster.nodes.forEach(TestNode::start);
+
+            cluster.commitAmong(rest, "b");
+            for (TestNode node : rest)
+                cluster.await("the change to end", () -> voters(node).equals(restIds));
+        }
+    }
+
+    @Test
+    void votersThatDifferInRollbackToleranceSaySoAndNoSuchNodeIsAdded() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            TestNode odd = cluster.nodes.getFirst();
+            odd.tuning = options -> options.withRollbackTolerance(0);
+            cluster.startAndFound();
+            for (TestNode node : cluster.nodes)
+                cluster.await(
+                        "a warning",
+                        () -> node.consensus().warnings().toString().contains("{n1=0, n2=1, n3=1}"));
+
+            odd.stop();
+            odd.tuning = options -> options.withRollbackTolerance(1);
+            odd.start();
+            cluster.awaitAllConfirmed();
+            for (TestNode node : cluster.nodes)
+                cluster.await("no warning", () -> node.consensus().warnings().isEmpty());
+
+            TestNode newcomer = cluster.newNode();
+            newcomer.tuning = options -> options.withRollbackTolerance(0);
+            newcomer.start();
+            assertThatThrownBy(() ->
+                            Eventually.result(cluster.leader().consensus().addVoter(newcomer.id, newcomer.address)))
+                    .hasMessageContaining("--rollback-tolerance");
         }
     }
 

@@ -6,10 +6,15 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ByteString;
+import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.Heartbeat;
+import io.kestrel.consensus.core.HeartbeatResponse;
+import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.MalformedException;
@@ -26,18 +31,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MessageFuzzTest {
     private static final Incarnation INCARNATION = new Incarnation(7, Standing.VOUCHED);
-    private static final Report PEER_STATUS = new Report(
+    private static final PeerStatus PEER_STATUS = new PeerStatus(
             "n9",
             INCARNATION,
-            new UUID(1, 2),
-            Map.of("n1", "a:1"),
+            new PeerStatus.Profile(new UUID(1, 2), Map.of("n1", "a:1"), 6, new Quorum(1)),
             3,
             new LogPoint(4, 2),
             new Voters(List.of("n1"), List.of("n2")),
             "n1",
             true,
-            Health.FIT,
-            6);
+            Health.FIT);
 
     private static <T> void fuzz(T message, Function<T, byte[]> encoder, Function<byte[], T> decoder) {
         byte[] bytes = encoder.apply(message);
@@ -58,9 +61,12 @@ class MessageFuzzTest {
 
     @Test
     void aMangledMessageIsReadOrRefusedAndNothingElse() {
-        fuzz(PEER_STATUS, Report::toBytes, Report::parse);
-        fuzz(new Pulse("n1", "n2", 3, 4), Pulse::toBytes, Pulse::parse);
-        fuzz(new Pulse.Echo(INCARNATION, 3, 4, Health.STALLED, true, 5), Pulse.Echo::toBytes, Pulse.Echo::parse);
+        fuzz(PEER_STATUS, PeerStatus::toBytes, PeerStatus::parse);
+        fuzz(new Heartbeat("n1", "n2", 3, 4, false), Heartbeat::toBytes, Heartbeat::parse);
+        fuzz(
+                new HeartbeatResponse(INCARNATION, 3, 4, Health.STALLED, false, true, 5),
+                HeartbeatResponse::toBytes,
+                HeartbeatResponse::parse);
     }
 
     /** Raft trusts its peers' terms, so a mangled request may well depose the leader. It must not stop the node. */
@@ -86,7 +92,8 @@ class MessageFuzzTest {
                     .setData(ByteString.copyFromUtf8("abc"))
                     .build()
                     .toByteArray();
-            List<byte[]> samples = List.of(entries, PEER_STATUS.toBytes(), new Pulse("n9", "n1", 0, 1).toBytes());
+            List<byte[]> samples =
+                    List.of(entries, PEER_STATUS.toBytes(), new Heartbeat("n9", "n1", 0, 1, false).toBytes());
 
             for (int seed = 0; seed < 6000; seed++) {
                 byte[] request = Mutations.of(samples.get(seed % samples.size()), seed);

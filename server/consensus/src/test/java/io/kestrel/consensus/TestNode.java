@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class TestNode {
     private record Running(SegmentLog log, PeerNetwork network, Consensus consensus, Applied applied) {}
 
-    static final class Applied implements CommitListener {
+    final class Applied implements CommitListener {
         final List<String> keys = new CopyOnWriteArrayList<>();
         final List<Long> indexes = Collections.synchronizedList(new ArrayList<>());
         volatile ChainHead head;
@@ -61,6 +61,16 @@ final class TestNode {
             check(leaderTerm != 0, "leadership stopped twice");
             leaderTerm = 0;
         }
+
+        @Override
+        public boolean canServeAppends() {
+            return serves;
+        }
+
+        @Override
+        public boolean hasAppendsWaiting() {
+            return sequencerIsStuck;
+        }
     }
 
     final String id;
@@ -70,6 +80,9 @@ final class TestNode {
     UnaryOperator<Path> disk = UnaryOperator.identity();
     LogOptions logOptions = LogOptions.tiny();
     String clusterName = "test";
+    UnaryOperator<ConsensusOptions> tuning = UnaryOperator.identity();
+    volatile boolean serves = true;
+    volatile boolean sequencerIsStuck;
     Versions versions = Versions.CURRENT;
     private final TestCluster cluster;
     private volatile @Nullable Running process;
@@ -90,7 +103,7 @@ final class TestNode {
         SegmentLog log = null;
         try {
             log = SegmentLog.open(folder.resolve("log"), logOptions);
-            Consensus consensus = Consensus.open(cluster.options(folder), log, network, fatal::add);
+            Consensus consensus = Consensus.open(tuning.apply(cluster.options(folder)), log, network, fatal::add);
             Applied applied = new Applied(log.chainAt(consensus.bootIndex()));
             process = new Running(log, network, consensus, applied);
             consensus.start(applied);

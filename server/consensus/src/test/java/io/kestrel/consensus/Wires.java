@@ -15,11 +15,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Real sockets on which a direction between two addresses can be made to swallow everything, as a cut cable would. */
 public final class Wires {
+    private static final int PACKET_BYTES = 1400;
+
     private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+    private final Set<String> blackHoles = ConcurrentHashMap.newKeySet();
     private final Map<String, Duration> delays = new ConcurrentHashMap<>();
+
+    /** As with a broken MTU: a write by this address of more than a packet's worth hangs, and all behind it. */
+    public void dropLargePacketsFrom(String address) {
+        blackHoles.add(address);
+    }
 
     public void cutOneWay(String from, String to) {
         cuts.add(List.of(from, to));
@@ -33,6 +42,7 @@ public final class Wires {
     public void mend() {
         delays.clear();
         cuts.clear();
+        blackHoles.clear();
     }
 
     /** Both directions are policed at the end that connects, which knows both addresses. */
@@ -91,13 +101,18 @@ public final class Wires {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
                     waitWhileCut(local, remote);
+                    waitWhile(() -> length > PACKET_BYTES && blackHoles.contains(local));
                     out.write(bytes, offset, length);
                 }
             };
         }
 
         private void waitWhileCut(String from, String to) throws IOException {
-            while (cuts.contains(List.of(from, to))) {
+            waitWhile(() -> cuts.contains(List.of(from, to)));
+        }
+
+        private void waitWhile(BooleanSupplier blocked) throws IOException {
+            while (blocked.getAsBoolean()) {
                 if (isClosed()) throw new IOException("closed while cut");
                 LockSupport.parkNanos(2_000_000);
             }

@@ -5,10 +5,12 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
+import io.kestrel.node.watch.ClockSkewMonitor;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each committed batch into the applied log, and tells those who wait for it. The same on every node. */
-record Applier(LocalState state, Appends appends, ReplicaTree tree) implements CommitListener {
+record Applier(LocalState state, Appends appends, ReplicaTree tree, ClockSkewMonitor clockSkew)
+        implements CommitListener {
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
         if (batch != null) onApplyChecked(index, term, Batch.parse(batch));
@@ -19,6 +21,7 @@ record Applier(LocalState state, Appends appends, ReplicaTree tree) implements C
     public void onApplyChecked(long index, long term, Batch batch) {
         if (state.applied().apply(index, batch)) state.indexer().onApplied();
         appends.onBatch(state.applied().head());
+        clockSkew.onApplied(state.applied().head().timestampMillis());
     }
 
     @Override
@@ -29,5 +32,20 @@ record Applier(LocalState state, Appends appends, ReplicaTree tree) implements C
     @Override
     public void onLeaderStop() {
         appends.onLeaderStop();
+    }
+
+    @Override
+    public boolean canServeAppends() {
+        return state.readiness().couldLead();
+    }
+
+    @Override
+    public boolean hasAppendsWaiting() {
+        return appends.areWaitingToBeSequenced();
+    }
+
+    @Override
+    public long sequencingProgress() {
+        return appends.sequencingRounds();
     }
 }

@@ -24,6 +24,7 @@ import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
+import io.kestrel.node.watch.ClockSkewMonitor;
 import io.kestrel.node.watch.StatusCollector;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
@@ -95,8 +96,8 @@ final class NodeRuntime implements AutoCloseable {
                 consensus::confirmed,
                 workers.failures(),
                 config.onFatal()));
-        Readiness readiness = new Readiness(
-                () -> consensus.confirmed() && healing.isAgreed(), consensus::entriesBehind, applied, indexed);
+        Readiness readiness =
+                new Readiness(consensus::confirmed, healing::isAgreed, consensus::entriesBehind, applied, indexed);
         state = new LocalState(log, applied, indexer, indexed, readiness);
 
         ReadIndex readIndex = new ReadIndex(config.id(), consensus, network, applied, workers.deadlines());
@@ -113,6 +114,7 @@ final class NodeRuntime implements AutoCloseable {
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
         CallCounters traffic = new CallCounters();
+        var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(
                 appends,
                 reads,
@@ -127,12 +129,13 @@ final class NodeRuntime implements AutoCloseable {
                         appends,
                         subscriptions,
                         traffic,
-                        CatchUpGauge.of(state, readIndex)),
+                        CatchUpGauge.of(state, readIndex),
+                        clockSkew),
                 traffic);
         survey = new StatusCollector(network, store::status);
 
         indexer.start();
-        consensus.start(new Applier(state, appends, tree));
+        consensus.start(new Applier(state, appends, tree, clockSkew));
         healing.watch(consensus, indexer);
     }
 

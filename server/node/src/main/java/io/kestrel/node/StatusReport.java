@@ -12,6 +12,7 @@ import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
+import io.kestrel.node.watch.ClockSkewMonitor;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,7 +28,8 @@ record StatusReport(
         Appends appends,
         Subscriptions subscriptions,
         CallCounters traffic,
-        CatchUpGauge catchUp) {
+        CatchUpGauge catchUp,
+        ClockSkewMonitor clockSkew) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
         CatchUpGauge.Progress progress = ready ? null : catchUp.progress();
@@ -61,6 +63,11 @@ record StatusReport(
 
     private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
+        details.put(
+                "warnings",
+                Stream.concat(consensus.warnings().stream(), clockSkew.warning().stream())
+                        .toList());
+        details.put("timestampAheadMs", clockSkew.aheadMillis());
         details.put("release", Versions.CURRENT.release());
         details.put("entryFormat", consensus.writableFormat());
         details.put("indexHead", state.indexer().reached());

@@ -35,6 +35,8 @@ class MembershipTest extends RealProcessTest {
         LocalNode n4 = newNode();
 
         kestrel("member", "replace", "n2", "n4", n4.spec().peer()).succeeded();
+        // The guide calls it safe to repeat, and whoever lost the first answer cannot know how far it got.
+        kestrel("member", "replace", "n2", "n4", n4.spec().peer()).succeeded();
 
         assertThat(voters()).containsExactlyInAnyOrder("n1", "n3", "n4");
         n4.awaitReady();

@@ -81,7 +81,10 @@ public final class MemberCommand {
             @Mixin Output output) {
         if (oldId.equals(newId)) throw CommandFailure.invalid("The new node needs an id of its own.");
         List<Member> members = ClusterProbe.of(connection).voters();
-        if (members.stream().noneMatch(member -> member.id().equals(oldId))) {
+        // With the new voter in and the old one gone, this is a repeat. The leader still refuses an id that never was a
+        // voter.
+        if (members.stream()
+                .noneMatch(member -> member.id().equals(oldId) || member.id().equals(newId))) {
             throw CommandFailure.invalid(oldId + " is not a member. Nothing was changed. See 'kestrel member list'.");
         }
         // Adding comes first, so that the data is never on fewer disks than before.

@@ -9,10 +9,12 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Table;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -63,7 +65,14 @@ public final class StatusCommand implements Callable<Integer> {
                 + survey.statuses().stream()
                         .filter(status -> status.waitingFor() != null)
                         .map(status -> "\n\n" + status.node() + " is waiting: " + status.waitingFor())
-                        .collect(Collectors.joining());
+                        .collect(Collectors.joining())
+                + survey.statuses().stream().flatMap(StatusCommand::warnings).collect(Collectors.joining());
+    }
+
+    private static Stream<String> warnings(NodeStatus status) {
+        return status.details().get("warnings") instanceof List<?> warnings
+                ? warnings.stream().map(warning -> "\n\n" + status.node() + " warns: " + warning)
+                : Stream.empty();
     }
 
     private static JsonNode toJson(ClusterProbe survey) {

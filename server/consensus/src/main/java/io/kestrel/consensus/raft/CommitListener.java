@@ -23,4 +23,21 @@ public interface CommitListener {
 
     /** Follows each {@link #onLeaderStart}, before the next. */
     void onLeaderStop();
+
+    /**
+     * Whether this node would take appends if it led, or, while it is not confirmed, as soon as it is. One that would not
+     * leaves the lead to others. Like the two below, it is asked often, from any thread, and must not block.
+     */
+    default boolean canServeAppends() {
+        return true;
+    }
+
+    /** Whether appends wait to be put in order. A leader gives way if they do while {@link #sequencingProgress} stands still. */
+    default boolean hasAppendsWaiting() {
+        return false;
+    }
+
+    default long sequencingProgress() {
+        return 0;
+    }
 }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -27,6 +28,7 @@ final class JRaftInternals extends NodeImpl {
     private static final VarHandle FSM_CALLER = field(NodeImpl.class, "fsmCaller", FSMCaller.class);
     private static final VarHandle REPLICATORS = field(NodeImpl.class, "replicatorGroup", ReplicatorGroup.class);
     private static final VarHandle IN_MEMORY = field(LogManagerImpl.class, "logsInMemory", SegmentList.class);
+    private static final VarHandle CONFIGURATION = field(NodeImpl.class, "conf", ConfigurationEntry.class);
     private static final MethodHandle STEP_DOWN = stepDownMethod();
 
     JRaftInternals(String group, PeerId self) {
@@ -75,6 +77,23 @@ final class JRaftInternals extends NodeImpl {
         } catch (Throwable e) {
             throw new IllegalStateException("Raft could not step down", e);
         }
+    }
+
+    /**
+     * Needs the lock. JRaft lets no node stand whose log has removed it, though that entry may never have committed. Raft
+     * itself does (section 4.2.2 of the thesis). The node's own vote and disk still count for nothing, as it is in no group.
+     */
+    void allowStanding() {
+        var latest = (ConfigurationEntry) CONFIGURATION.get((NodeImpl) this);
+        PeerId self = getServerId();
+        if (latest.isEmpty() || latest.contains(self)) return;
+        ConfigurationEntry lenient = new ConfigurationEntry(latest.getId(), latest.getConf(), latest.getOldConf()) {
+            @Override
+            public boolean contains(PeerId peer) {
+                return peer.equals(self) || super.contains(peer);
+            }
+        };
+        CONFIGURATION.set((NodeImpl) this, lenient);
     }
 
     private static VarHandle field(Class<?> owner, String name, Class<?> type) {

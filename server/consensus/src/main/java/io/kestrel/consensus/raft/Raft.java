@@ -16,7 +16,6 @@ import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
-import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Voters;
@@ -30,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /** A running JRaft node, in our terms. Methods take no lock that a disk could hold, unless they say that they block. */
 public final class Raft {
@@ -122,13 +120,14 @@ public final class Raft {
         return node.getNodeState() == State.STATE_LEADER;
     }
 
-    /** This node's campaign if it has won it and still leads, also while it hands over. */
-    public @Nullable Campaign<?> leadership() {
-        Campaign<RaftReply> last = rejoin.campaignFor(term());
+    /** The term that this node has won and still leads, also while it hands over; otherwise 0. */
+    public long leadingTerm() {
+        long term = term();
+        boolean stood = rejoin.campaignFor(term) != null;
         State state = node.getNodeState();
-        // The term is read last, so the state belongs to this campaign and not to a later one.
+        // The term is read again, so the state belongs to this term and not to a later one.
         boolean leads = state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
-        return leads && last != null && last.term() == term() ? last : null;
+        return stood && leads && term == term() ? term : 0;
     }
 
     /** Whether this node has led {@code term} far enough to know all that was committed before. */
@@ -234,9 +233,10 @@ public final class Raft {
 
     /** Blocks. Stands for the term after {@code highestTerm}, unless this node has meanwhile heard of a later one. */
     public void stand(long highestTerm) {
-        boolean follower = node.lockedIf(
-                () -> term() <= highestTerm && leadership() == null,
-                () -> node.becomeFollower(highestTerm, "standing for election"));
+        boolean follower = node.lockedIf(() -> term() <= highestTerm && leadingTerm() == 0, () -> {
+            node.becomeFollower(highestTerm, "standing for election");
+            node.allowStanding();
+        });
         if (!follower) return;
         String self = node.getServerId().toString();
         var request = TimeoutNowRequest.newBuilder()
@@ -253,9 +253,11 @@ public final class Raft {
     }
 
     /** Blocks until the handover has begun. Proposals are dropped while it lasts. */
-    public void handOverTo(String successor) {
+    public CompletableFuture<Void> handOverTo(String successor) {
         Status status = node.transferLeadershipTo(EntryCodec.peer(successor));
-        if (!status.isOk()) throw unavailable(status);
+        return status.isOk()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(unavailable(status));
     }
 
     /** Blocks. Sends the log to a node that has no vote yet. A JRaft learner would not do: it cannot be promoted in place. */
@@ -314,7 +316,7 @@ public final class Raft {
     }
 
     private boolean leads(long term) {
-        return leadership() != null && term() == term;
+        return leadingTerm() == term;
     }
 
     private boolean beginCampaign(long term) {

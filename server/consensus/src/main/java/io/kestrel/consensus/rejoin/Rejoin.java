@@ -2,7 +2,9 @@ package io.kestrel.consensus.rejoin;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,13 @@ public final class Rejoin<R> {
     public List<R> expire(long beforeNanos) {
         Campaign<R> last = campaign;
         return last == null ? List.of() : last.expire(beforeNanos);
+    }
+
+    /** Rule 5: the entry with which a leader confirms these processes, by node id. */
+    public Barrier barrierFor(Map<String, Incarnation> processes) {
+        return new Barrier(
+                processes.values().stream().map(Incarnation::boot).collect(Collectors.toCollection(TreeSet::new)),
+                Map.of());
     }
 
     /** For the thread that applies. */

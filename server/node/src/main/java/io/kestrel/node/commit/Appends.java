@@ -91,6 +91,14 @@ public final class Appends implements AutoCloseable {
         return turns.hottest();
     }
 
+    public boolean areWaitingToBeSequenced() {
+        return commitLoop.hasWaiting();
+    }
+
+    public long sequencingRounds() {
+        return commitLoop.rounds();
+    }
+
     public long waitingBytes() {
         return admission.heldBytes();
     }

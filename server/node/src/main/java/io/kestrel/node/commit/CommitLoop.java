@@ -44,6 +44,7 @@ final class CommitLoop implements AutoCloseable {
     private final ObjLongConsumer<PendingAppend> resolveAgain;
     private final Epochs epochs;
     private final Loop loop;
+    private final AtomicLong rounds = new AtomicLong();
     private volatile boolean pipelineFull;
 
     CommitLoop(
@@ -80,6 +81,15 @@ final class CommitLoop implements AutoCloseable {
         return inboxBytes.get() >= tuning.batchBytes();
     }
 
+    boolean hasWaiting() {
+        return inboxBytes.get() > 0;
+    }
+
+    /** How often appends have been sequenced. */
+    long rounds() {
+        return rounds.get();
+    }
+
     void offer(PendingAppend resolved) {
         inboxBytes.addAndGet(resolved.weightBytes);
         inbox.add(resolved);
@@ -107,6 +117,7 @@ final class CommitLoop implements AutoCloseable {
         long beganNanos = System.nanoTime();
         long tipBefore = epoch.sequencer.tip();
         boolean filled = sequence(epoch);
+        rounds.incrementAndGet();
         long intervalNanos =
                 tuning.batchInterval().toNanos() * (epoch.sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
         // A batch costs the same hand-offs and syncs whatever its size, so under load it pays to let the next one

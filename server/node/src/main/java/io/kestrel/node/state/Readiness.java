@@ -18,7 +18,11 @@ public final class Readiness {
     private static final long NEAR_ENTRIES = 128;
     private static final long NEAR_EVENTS = 10_000;
 
+    /** Under a second of indexing. A leader's window holds fewer, so its own load never makes it unfit. */
+    private static final long FIT_EVENTS = 300_000;
+
     private final BooleanSupplier confirmed;
+    private final BooleanSupplier chainAgreed;
     private final LongSupplier entriesBehind;
     private final AppliedLog applied;
     private final IndexedLog indexed;
@@ -26,21 +30,37 @@ public final class Readiness {
     private volatile boolean hasBeenNear;
     private volatile boolean stopping;
 
-    public Readiness(BooleanSupplier confirmed, LongSupplier entriesBehind, AppliedLog applied, IndexedLog indexed) {
+    public Readiness(
+            BooleanSupplier confirmed,
+            BooleanSupplier chainAgreed,
+            LongSupplier entriesBehind,
+            AppliedLog applied,
+            IndexedLog indexed) {
         this.entriesBehind = entriesBehind;
         this.confirmed = confirmed;
+        this.chainAgreed = chainAgreed;
         this.applied = applied;
         this.indexed = indexed;
     }
 
     public boolean isReady() {
-        if (stopping || !confirmed.getAsBoolean()) return false;
+        if (stopping || !confirmed.getAsBoolean() || !chainAgreed.getAsBoolean()) return false;
         if (mustReach == UNCONFIRMED) mustReach = applied.head().position();
         if (!(indexed.current() instanceof IndexView view) || view.head() < mustReach) return false;
         if (!hasBeenNear
                 && entriesBehind.getAsLong() <= NEAR_ENTRIES
                 && applied.head().position() - view.head() <= NEAR_EVENTS) hasBeenNear = true;
         return hasBeenNear;
+    }
+
+    /**
+     * Whether this node could take appends as leader. Only a leader can confirm a node, so until then, as in a cold start
+     * or before it is added, the index alone decides.
+     */
+    public boolean couldLead() {
+        if (stopping || (confirmed.getAsBoolean() && !isReady())) return false;
+        return indexed.current() instanceof IndexView view
+                && applied.head().position() - view.head() <= (hasBeenNear ? FIT_EVENTS : NEAR_EVENTS);
     }
 
     /** The view to answer from. */

@@ -64,13 +64,14 @@ function silentRow(member) {
 
 const nameCell = (id, member) => cell(element("b", {}, id), element("small", {}, member?.grpc ?? ""));
 
-function stateCell({ ready, waitingFor, details: { indexHead, healing } }, head) {
+function stateCell({ ready, waitingFor, details: { indexHead, healing, warnings } }, head) {
   if (!ready && indexHead < head) {
     return element("td", { class: "warn", title: waitingFor ?? "" },
       element("progress", { max: head, value: indexHead }), `catching up, ${Math.floor(100 * indexHead / head)}%`);
   }
   if (waitingFor) return element("td", { class: "warn" }, `waiting: ${waitingFor}`);
   if (healing.damagedSegments) return element("td", { class: "warn" }, `repairing, damaged segments left: ${healing.damagedSegments}`);
+  if (warnings?.length) return element("td", { class: "warn" }, warnings.join(" "));
   return cell(element("span", { class: "good" }, "ready"), element("small", {}, `${whole(healing.scrubbedBytes / 2 ** 20)} MiB checked`));
 }
 

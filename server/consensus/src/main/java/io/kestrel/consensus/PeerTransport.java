@@ -1,0 +1,66 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.core.Heartbeat;
+import io.kestrel.consensus.core.HeartbeatResponse;
+import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.Transport;
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.raft.Raft;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the core's heartbeats and questions, on the control lane. */
+record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus> ownStatus) implements Transport {
+    @Override
+    public Collection<String> peers() {
+        Set<String> ids = context.addresses().ids();
+        ids.remove(context.id());
+        return ids;
+    }
+
+    @Override
+    public void send(Heartbeat heartbeat, Consumer<@Nullable HeartbeatResponse> onResponse) {
+        steps.afterwards(() -> call(
+                        context.addresses().of(heartbeat.addressee()), ConsensusServices.HEARTBEAT, heartbeat.toBytes())
+                .thenApply(HeartbeatResponse::parse)
+                .whenComplete((response, _) -> steps.run(() -> onResponse.accept(response))));
+    }
+
+    @Override
+    public void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus) {
+        steps.afterwards(() -> askStatusAt(context.addresses().of(peer))
+                .whenComplete((status, _) -> steps.run(() -> onStatus.accept(status))));
+    }
+
+    /** Not from within a step. The question carries this node's status, from which an empty node hears of the history. */
+    CompletableFuture<PeerStatus> askStatusAt(@Nullable String address) {
+        return call(address, ConsensusServices.PEER_STATUS, ownStatus.get().toBytes())
+                .thenApply(PeerStatus::parse);
+    }
+
+    /** Keeps open the connections that this node would need as leader or to a new one, so that a failover makes none. */
+    void keepConnected(Collection<String> peers) {
+        for (String peer : peers) {
+            String address = context.addresses().of(peer);
+            if (address == null || peer.equals(context.id())) continue;
+            context.network().call(address, Lane.ENTRIES, ConsensusServices.NOTHING, new byte[0], timeout());
+            context.network().call(address, Lane.CALLS, ConsensusServices.NOTHING, new byte[0], timeout());
+        }
+    }
+
+    private CompletableFuture<byte[]> call(@Nullable String address, int service, byte[] request) {
+        return address == null
+                ? CompletableFuture.failedFuture(Raft.unavailable("no address is known"))
+                : context.network().call(address, Lane.CONTROL, service, request, timeout());
+    }
+
+    private Duration timeout() {
+        return context.options().electionTimeout().multipliedBy(2);
+    }
+}

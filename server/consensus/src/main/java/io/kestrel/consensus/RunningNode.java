@@ -1,0 +1,58 @@
+package io.kestrel.consensus;
+
+import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.LocalNode;
+import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.VoterCore;
+import io.kestrel.consensus.raft.CommitListener;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node, as the core sees it. */
+record RunningNode(
+        VoterContext context, CommitListener listener, StepRunner steps, Supplier<PeerStatus.Profile> profiles)
+        implements LocalNode {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterCore.class);
+
+    @Override
+    public long nanos() {
+        return context.clock().nanos();
+    }
+
+    @Override
+    public Health diskHealth() {
+        return context.self().health();
+    }
+
+    @Override
+    public long pendingWriteNanos() {
+        return context.self().pendingWriteNanos();
+    }
+
+    @Override
+    public boolean canServeAppends() {
+        return listener.canServeAppends();
+    }
+
+    @Override
+    public boolean hasAppendsWaiting() {
+        return listener.hasAppendsWaiting();
+    }
+
+    @Override
+    public long sequencingProgress() {
+        return listener.sequencingProgress();
+    }
+
+    @Override
+    public PeerStatus.Profile profile() {
+        return profiles.get();
+    }
+
+    @Override
+    public void warn(String message) {
+        // A log on a stalled disk must not hold up heartbeats.
+        steps.afterwards(() -> context.pool().execute(() -> LOG.warn(message)));
+    }
+}

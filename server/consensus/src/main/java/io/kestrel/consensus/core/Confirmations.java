@@ -1,0 +1,36 @@
+package io.kestrel.consensus.core;
+
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.Standing;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Rejoin rule 5, from the leader's side. A boot id is heard only after that boot, so its barrier is written after it. */
+final class Confirmations {
+    private final Environment env;
+    private final long term;
+    private final Set<Long> bootsWithBarrier = new HashSet<>();
+
+    Confirmations(Environment env, long term) {
+        this.env = env;
+        this.term = term;
+    }
+
+    /** @param processes the one last heard from at each node, this one's included */
+    void proposeFor(Map<String, Incarnation> processes) {
+        Map<String, Incarnation> due = new TreeMap<>(processes);
+        due.values()
+                .removeIf(process ->
+                        process.standing() == Standing.CONFIRMED || bootsWithBarrier.contains(process.boot()));
+        if (due.isEmpty()) return;
+        Barrier barrier = env.rejoin().barrierFor(due);
+        Set<Long> boots = barrier.boots();
+        bootsWithBarrier.addAll(boots);
+        env.raft().propose(term, barrier, result -> {
+            if (!(result instanceof Completion.Succeeded)) bootsWithBarrier.removeAll(boots);
+        });
+    }
+}

@@ -1,0 +1,47 @@
+package io.kestrel.consensus.core;
+
+import org.jspecify.annotations.Nullable;
+
+/** Whether this node should lead. It affects only who leads, never what is committed. */
+final class Fitness {
+    /** About a second of commits at the full rate. */
+    static final long FAR_BEHIND_ENTRIES = 1024;
+
+    private static final int FIRST_PENALTY_TIMEOUTS = 10;
+    private static final int LONGEST_PENALTY_TIMEOUTS = 1000;
+
+    private final Environment env;
+    private long penaltyNanos;
+    private long penaltyEndNanos;
+
+    Fitness(Environment env) {
+        this.env = env;
+    }
+
+    Health health() {
+        if (env.node().diskHealth() == Health.STALLED) return Health.STALLED;
+        return impairment() == null ? Health.FIT : Health.IMPAIRED;
+    }
+
+    /** Null if there is none. */
+    @Nullable
+    String impairment() {
+        if (env.node().diskHealth() != Health.FIT) return "its disk is full, stalled or damaged";
+        if (!env.node().canServeAppends()) return "it is not ready for appends";
+        if (env.raft().entriesBehind() > FAR_BEHIND_ENTRIES) return "it is far behind in applying its log";
+        return env.now() < penaltyEndNanos ? "appends made no progress while it led" : null;
+    }
+
+    /**
+     * The cause is unknown, so only time can clear it. The time doubles while it keeps happening: if the cause is not this
+     * node but, say, one huge entry on slow links, the voters run out of fit successors and a leader gets to finish.
+     */
+    void onStalledAsLeader() {
+        long timeout = env.electionTimeoutNanos();
+        boolean again = env.now() < penaltyEndNanos + 2 * penaltyNanos;
+        penaltyNanos = again
+                ? Math.min(2 * penaltyNanos, LONGEST_PENALTY_TIMEOUTS * timeout)
+                : FIRST_PENALTY_TIMEOUTS * timeout;
+        penaltyEndNanos = env.now() + penaltyNanos;
+    }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.consensus.core;
+
+import io.kestrel.consensus.rejoin.Campaign;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one term's heartbeats, and keeps what the leader learns from the responses. */
+final class Followers {
+    /** A follower this near the commits is as good as level. */
+    private static final int LEVEL_ENTRIES = 16;
+
+    private record Heard(HeartbeatResponse response, long atNanos, long entriesBehind) {}
+
+    private final Environment env;
+    private final Campaign<?> campaign;
+    private final SlowLeaderDetector slowness;
+    private final Map<String, Heard> heard = new TreeMap<>();
+    private @Nullable String learner;
+
+    Followers(Environment env, Campaign<?> campaign, SlowLeaderDetector slowness) {
+        this.env = env;
+        this.campaign = campaign;
+        this.slowness = slowness;
+    }
+
+    /** A node that is catching up in order to become a voter gets heartbeats too. */
+    void setLearner(@Nullable String id) {
+        learner = id;
+    }
+
+    void sendToAll(long commitIndex, boolean resigning) {
+        Voters voters = env.raft().voters();
+        for (String voter : voters.all()) {
+            if (!voter.equals(env.id())) send(voter, commitIndex, resigning, _ -> {});
+        }
+        if (learner != null && !voters.contains(learner)) send(learner, commitIndex, resigning, _ -> {});
+    }
+
+    void send(String peer, long commitIndex, Consumer<@Nullable HeartbeatResponse> onResponse) {
+        send(peer, commitIndex, false, onResponse);
+    }
+
+    private void send(
+            String peer, long commitIndex, boolean resigning, Consumer<@Nullable HeartbeatResponse> onResponse) {
+        long sentNanos = env.now();
+        long committed = env.raft().commitIndex();
+        env.transport().send(new Heartbeat(env.id(), peer, campaign.term(), commitIndex, resigning), response -> {
+            if (response != null) {
+                heard.put(peer, new Heard(response, env.now(), committed - response.durableIndex()));
+                slowness.onResponse(peer, sentNanos);
+            }
+            onResponse.accept(response);
+        });
+    }
+
+    void forget(String peer) {
+        heard.remove(peer);
+    }
+
+    /** The peer's response within the last election timeout. */
+    @Nullable
+    HeartbeatResponse recent(String peer) {
+        Heard last = heard.get(peer);
+        return last != null && env.now() - last.atNanos <= env.electionTimeoutNanos() ? last.response : null;
+    }
+
+    /** The process last heard from at each node, and this one. */
+    Map<String, Incarnation> incarnations() {
+        Map<String, Incarnation> processes =
+                new TreeMap<>(Map.of(env.id(), env.rejoin().incarnation()));
+        heard.forEach((peer, last) -> processes.put(peer, last.response.incarnation()));
+        return processes;
+    }
+
+    /** What a response is worth as proof that this node still leads, or null for nothing. */
+    @Nullable
+    Standing worth(String peer, @Nullable HeartbeatResponse response) {
+        return response == null || response.term() > campaign.term()
+                ? null
+                : campaign.worth(peer, response.incarnation());
+    }
+
+    boolean areInTouch() {
+        return env.quorum()
+                .reached(
+                        env.raft().voters(),
+                        voter -> voter.equals(env.id()) ? env.rejoin().standing() : worth(voter, recent(voter)));
+    }
+
+    /** Whether the peer is confirmed and fit, and its last response passes {@code test}. */
+    boolean isFit(String peer, Predicate<HeartbeatResponse> test) {
+        return recent(peer) instanceof HeartbeatResponse response
+                && response.incarnation().standing() == Standing.CONFIRMED
+                && response.health() == Health.FIT
+                && test.test(response);
+    }
+
+    /** Of the fit voters, one that answers promptly and keeps up, and has run longest: its code and caches are warm. */
+    @Nullable
+    String bestSuccessor(Predicate<HeartbeatResponse> test) {
+        long lately = env.now() - env.electionTimeoutNanos() / 4;
+        List<String> voters = env.raft().voters().current();
+        return heard.entrySet().stream()
+                .filter(peer -> voters.contains(peer.getKey()) && isFit(peer.getKey(), test))
+                .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
+                        .thenComparingLong(peer -> -Math.max(LEVEL_ENTRIES, peer.getValue().entriesBehind))
+                        .thenComparingLong(peer -> peer.getValue().response.uptimeNanos()))
+                .map(Map.Entry::getKey)
+                .orElse(null);
+    }
+}

@@ -1,0 +1,43 @@
+package io.kestrel.consensus.core;
+
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+
+/**
+ * @param writingSlowly a write to its disk is taking long, though not yet long enough to count as stalled
+ * @param wellConnected whether a majority answers this follower promptly
+ * @param uptimeNanos for how long its process has been running
+ */
+public record HeartbeatResponse(
+        Incarnation incarnation,
+        long term,
+        long durableIndex,
+        Health health,
+        boolean writingSlowly,
+        boolean wellConnected,
+        long uptimeNanos) {
+    public byte[] toBytes() {
+        return incarnation
+                .writeTo(new Encoder())
+                .number(term)
+                .number(durableIndex)
+                .choice(health)
+                .flag(writingSlowly)
+                .flag(wellConnected)
+                .number(uptimeNanos)
+                .toBytes();
+    }
+
+    public static HeartbeatResponse parse(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new HeartbeatResponse(
+                Incarnation.readFrom(in),
+                in.number(),
+                in.number(),
+                in.choice(Health.values()),
+                in.flag(),
+                in.flag(),
+                in.number());
+    }
+}

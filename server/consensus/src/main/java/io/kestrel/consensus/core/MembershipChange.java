@@ -1,0 +1,222 @@
+package io.kestrel.consensus.core;
+
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One operator's request to a leader: to add a voter, to remove one, or to move leadership. It goes on tick by tick. */
+public final class MembershipChange {
+    private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long NUDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    public enum Kind {
+        ADD,
+        REMOVE,
+        TRANSFER
+    }
+
+    /**
+     * @param id for a transfer, empty means the best-placed voter
+     * @param address of a voter to add
+     */
+    public record Command(Kind kind, String id, String address) {}
+
+    private final Environment env;
+    private final Leader leader;
+    private final String id;
+    private final Consumer<Completion> onEnd;
+    private Runnable onTick;
+    private long stageNanos;
+    private boolean handingOver;
+    private boolean feeds;
+    private boolean nudging;
+    private boolean ending;
+    private boolean ended;
+
+    MembershipChange(Environment env, Leader leader, Command command, Consumer<Completion> onEnd) {
+        this.env = env;
+        this.leader = leader;
+        this.onEnd = onEnd;
+        id = command.id;
+        stageNanos = env.now();
+        onTick = () -> awaitOffice(command);
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    void tick() {
+        if (ending) return;
+        if (leader.isCurrent()) onTick.run();
+        else if (!handingOver) tryLater("the leader changed meanwhile; repeat the command");
+    }
+
+    /** A leader that has just been handed the lead needs a moment. */
+    private void awaitOffice(Command command) {
+        if (!env.raft().hasStarted(leader.term) || env.rejoin().standing() != Standing.CONFIRMED) {
+            if (waitedLong()) tryLater("there is no leader just now");
+        } else if (env.raft().voters().isChanging()) {
+            end(VoterCore.CHANGE_UNDER_WAY);
+        } else {
+            next(() -> {});
+            switch (command.kind) {
+                case ADD -> add(command.address);
+                case REMOVE -> remove();
+                case TRANSFER -> transfer();
+            }
+        }
+    }
+
+    private void add(String address) {
+        if (id.equals(env.id())) settle();
+        // A repeated request waits too, for its caller may remove another voter next.
+        else if (voters().contains(id)) next(() -> awaitFit(0, this::settle));
+        else propose(new Barrier(Set.of(), Map.of(id, address)), index -> next(() -> feed(index)));
+    }
+
+    private void feed(long addressIndex) {
+        // The leader may have applied the address before its own disk had it, and addresses are learnt on the way to
+        // disk.
+        if (env.raft().durableIndex() < addressIndex) return;
+        feeds = true;
+        leader.followers.setLearner(id);
+        env.raft().startFeeding(leader.term, id);
+        next(() -> awaitFit(addressIndex, this::promote));
+    }
+
+    /** Until it is confirmed, its vote would raise the majority and add nothing to it. Until it is fit, it could not take over. */
+    private void awaitFit(long index, Runnable then) {
+        HeartbeatResponse response = leader.followers.recent(id);
+        if (response != null) stageNanos = env.now();
+        if (env.now() - stageNanos > SILENCE_LIMIT_NANOS) {
+            tryLater(id + " stopped answering while it was catching up; add it again");
+        } else if (response != null && response.health() == Health.STALLED) {
+            tryLater(id + "'s disk is stalled or full");
+        } else if (leader.followers.isFit(id, fit -> fit.durableIndex() >= index)) {
+            next(() -> {});
+            then.run();
+        }
+    }
+
+    private void promote() {
+        changeVoters(Stream.concat(voters().stream(), Stream.of(id)).toList());
+        next(this::nudge);
+    }
+
+    /**
+     * JRaft looks at the newcomer's progress only when it acknowledges something. A barrier that fails must not end the
+     * change: JRaft would go on waiting for a node that is no longer fed, and refuse every other change in this term.
+     */
+    private void nudge() {
+        if (nudging || env.now() - stageNanos < NUDGE_INTERVAL_NANOS) return;
+        nudging = true;
+        stageNanos = env.now();
+        env.raft().propose(leader.term, Barrier.PLAIN, _ -> nudging = false);
+    }
+
+    private void remove() {
+        List<String> rest = voters().stream().filter(voter -> !voter.equals(id)).toList();
+        if (!voters().contains(id)) settle();
+        else if (rest.isEmpty()) end(new Completion.Impossible(id + " is the only voter"));
+        // Asked now, not remembered: if the rest are no quorum, the change can neither commit nor be taken back.
+        else leader.proveLeadership(() -> Voters.of(rest), proof -> removeIfProved(proof, rest));
+    }
+
+    private void removeIfProved(Completion proof, List<String> rest) {
+        if (ending) return;
+        if (!(proof instanceof Completion.Succeeded)) {
+            tryLater("without %s, too few of %s are running and confirmed. Remove a dead voter first."
+                    .formatted(id, rest));
+        } else if (id.equals(env.id())) {
+            // A leader that removed itself would leave the others to an election, and could hold the only copy of the
+            // change.
+            next(() -> handOver(leader.followers.bestSuccessor(_ -> true), "no other voter is", this::end));
+        } else {
+            changeVoters(rest);
+        }
+    }
+
+    private void transfer() {
+        if (id.equals(env.id())) end(Completion.DONE);
+        else if (!id.isEmpty() && !voters().contains(id))
+            end(new Completion.Impossible("there is no voter " + id + "; the voters are " + voters()));
+        else if (voters().size() == 1) end(new Completion.Impossible(env.id() + " is the only voter"));
+        else if (id.isEmpty())
+            next(() -> handOver(leader.followers.bestSuccessor(_ -> true), "no other voter is", this::onTransferred));
+        else
+            next(() ->
+                    handOver(leader.followers.isFit(id, _ -> true) ? id : null, id + " is not", this::onTransferred));
+    }
+
+    private void onTransferred(Completion result) {
+        if (!(result instanceof Completion.AskSuccessor(String successor))) end(result);
+        else if (id.isEmpty() || id.equals(successor)) end(Completion.DONE);
+        else tryLater(id + " did not take over");
+    }
+
+    /** What the leader knows of a voter is a heartbeat old, and that voter may have just become ready. */
+    private void handOver(@Nullable String successor, String whoIsNot, Consumer<Completion> then) {
+        if (successor != null) {
+            handingOver = true;
+            next(() -> {});
+            leader.handOverTo(successor, then);
+        } else if (waitedLong()) {
+            tryLater(whoIsNot + " ready to lead");
+        }
+    }
+
+    private void changeVoters(List<String> voters) {
+        env.raft().changeVoters(leader.term, voters, this::end);
+    }
+
+    /** The log already says what was asked for. That holds once a later entry has committed. */
+    private void settle() {
+        propose(Barrier.PLAIN, _ -> end(Completion.DONE));
+    }
+
+    private void propose(Barrier barrier, LongConsumer onApplied) {
+        env.raft().propose(leader.term, barrier, result -> {
+            if (result instanceof Completion.Succeeded(long index)) onApplied.accept(index);
+            else end(result);
+        });
+    }
+
+    private List<String> voters() {
+        return env.raft().voters().current();
+    }
+
+    private void next(Runnable stage) {
+        onTick = stage;
+        stageNanos = env.now();
+    }
+
+    private boolean waitedLong() {
+        return env.now() - stageNanos > env.electionTimeoutNanos();
+    }
+
+    private void tryLater(String reason) {
+        end(new Completion.TryLater(reason));
+    }
+
+    private void end(Completion result) {
+        if (ending) return;
+        ending = true;
+        leader.followers.setLearner(null);
+        Runnable finish = () -> {
+            ended = true;
+            onEnd.accept(result);
+        };
+        // The next change may feed the same node, so it must not begin before this one has stopped.
+        if (feeds) env.raft().stopFeeding(leader.term, id, finish);
+        else finish.run();
+    }
+}

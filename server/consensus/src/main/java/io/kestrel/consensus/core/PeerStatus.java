@@ -1,0 +1,78 @@
+package io.kestrel.consensus.core;
+
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a voter tells any peer that asks. It serves as the pre-vote, and is how an empty node hears of the history.
+ *
+ * @param leader the one that it hears from, or empty
+ * @param wantsLeader it has none, and is not waiting for the outcome of an election
+ */
+public record PeerStatus(
+        String id,
+        Incarnation incarnation,
+        Profile profile,
+        long term,
+        LogPoint lastEntry,
+        Voters voters,
+        String leader,
+        boolean wantsLeader,
+        Health health) {
+    /**
+     * @param startedMillis when its process began, by its own clock. It only breaks ties, and all voters see the same number.
+     * @param quorum as its settings have it
+     */
+    public record Profile(@Nullable UUID history, Map<String, String> founders, long startedMillis, Quorum quorum) {}
+
+    /** Of a node that has no history yet, or cannot read its log. */
+    public static PeerStatus withoutLog(String id, Incarnation incarnation, Profile profile, Health health) {
+        return new PeerStatus(id, incarnation, profile, 0, new LogPoint(0, 0), Voters.NONE, "", false, health);
+    }
+
+    public Standing standing() {
+        return incarnation.standing();
+    }
+
+    public @Nullable UUID history() {
+        return profile.history;
+    }
+
+    public Map<String, String> founders() {
+        return profile.founders;
+    }
+
+    public byte[] toBytes() {
+        Encoder out = incarnation.writeTo(new Encoder().text(id));
+        out.optionalUuid(profile.history).textMap(profile.founders);
+        out.number(profile.startedMillis).number(profile.quorum.rollbackTolerance());
+        out.number(term).number(lastEntry.index()).number(lastEntry.term());
+        return voters.writeTo(out).text(leader).flag(wantsLeader).choice(health).toBytes();
+    }
+
+    public static PeerStatus parse(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new PeerStatus(
+                in.text(),
+                Incarnation.readFrom(in),
+                new Profile(
+                        in.optionalUuid(),
+                        in.textMap(),
+                        in.number(),
+                        new Quorum(Math.clamp(in.number(), 0, Integer.MAX_VALUE))),
+                in.number(),
+                new LogPoint(in.number(), in.number()),
+                Voters.readFrom(in),
+                in.text(),
+                in.flag(),
+                in.choice(Health.values()));
+    }
+}

@@ -1,0 +1,96 @@
+package io.kestrel.consensus.core;
+
+import io.kestrel.consensus.rejoin.Quorum;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when to stand. A node stands only when its peers' statuses show that it would win, so one that is split off or
+ * behind never raises the term. Of those that would win, the fittest goes first, so votes are seldom split.
+ */
+final class PreVote {
+    /** Long enough for the other answers to one poll. */
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Of equal logs, the process that has run longest has the warmest code and caches. */
+    private static final Comparator<PeerStatus> BEST_FIRST = Comparator.comparing(PeerStatus::lastEntry)
+            .reversed()
+            .thenComparingLong(status -> status.profile().startedMillis())
+            .thenComparing(PeerStatus::id);
+
+    /** The best comes first. */
+    private enum Claim {
+        FIT,
+        IMPAIRED,
+        /**
+         * Its own log says that it no longer votes, but that entry may not have committed. Then the others still need its
+         * vote, and cannot get it, because its log is the longest. It must be able to lead until the entry commits.
+         */
+        BEING_REMOVED,
+        NONE
+    }
+
+    private final Quorum quorum;
+    private final long timeoutNanos;
+    private boolean wouldWin;
+    private long wouldWinSinceNanos;
+
+    PreVote(Quorum quorum, long electionTimeoutNanos) {
+        this.quorum = quorum;
+        timeoutNanos = electionTimeoutNanos;
+    }
+
+    /** @param peers their statuses since this node lost its leader */
+    boolean shouldStand(PeerStatus own, Map<String, PeerStatus> peers, long nowNanos) {
+        Map<String, PeerStatus> all = new TreeMap<>(peers);
+        all.put(own.id(), own);
+        if (!wouldWin(own, all)) {
+            reset();
+            return false;
+        }
+        if (!wouldWin) wouldWinSinceNanos = nowNanos;
+        wouldWin = true;
+        // The lost leader is not waited for, but any other voter may be better placed and about to answer.
+        long unheard = own.voters().all().stream()
+                .filter(voter -> !all.containsKey(voter))
+                .count();
+        long waitNanos = unheard > 1 ? GRACE_NANOS : 0;
+        for (PeerStatus peer : peers.values()) waitNanos += headStartNanos(peer, own, all);
+        return nowNanos - wouldWinSinceNanos >= waitNanos;
+    }
+
+    void reset() {
+        wouldWin = false;
+    }
+
+    /** Never for ever: the peer may not reach the voters that this node does. */
+    private long headStartNanos(PeerStatus peer, PeerStatus own, Map<String, PeerStatus> all) {
+        int byClaim = claim(peer, all).compareTo(claim(own, all));
+        if (byClaim < 0) return wouldWin(peer, all) ? timeoutNanos : 0;
+        return byClaim == 0 && BEST_FIRST.compare(peer, own) < 0 ? timeoutNanos / 4 : 0;
+    }
+
+    private boolean wouldWin(PeerStatus candidate, Map<String, PeerStatus> all) {
+        return claim(candidate, all) != Claim.NONE
+                && quorum.reached(candidate.voters(), id -> {
+                    PeerStatus voter = all.get(id);
+                    return voter != null && supports(voter, candidate) ? voter.standing() : null;
+                });
+    }
+
+    private static boolean supports(PeerStatus voter, PeerStatus candidate) {
+        return voter.wantsLeader()
+                && voter.health() != Health.STALLED
+                && voter.lastEntry().compareTo(candidate.lastEntry()) <= 0;
+    }
+
+    private static Claim claim(PeerStatus node, Map<String, PeerStatus> all) {
+        if (node.health() == Health.STALLED) return Claim.NONE;
+        if (node.voters().contains(node.id())) return node.health() == Health.FIT ? Claim.FIT : Claim.IMPAIRED;
+        boolean stillNeeded = all.values().stream()
+                .anyMatch(other -> other.wantsLeader() && other.voters().contains(node.id()));
+        return stillNeeded ? Claim.BEING_REMOVED : Claim.NONE;
+    }
+}

@@ -1,0 +1,93 @@
+package io.kestrel.consensus.core;
+
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a leader that still has its quorum should let another lead. It goes by known causes, which are quick to see,
+ * and by the result, which covers the causes that nobody has thought of. With nobody fitter, the leader stays: it can still
+ * answer reads.
+ */
+final class StepDownPolicy {
+    /** A leader that was serving is given this long to get over a hiccup. */
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /**
+     * @param successor null to resign at once, and leave it to an election
+     * @param limitNanos after this, a handover that has not ended becomes a resignation
+     */
+    record StepDown(@Nullable String successor, long limitNanos, String reason) {}
+
+    private final Environment env;
+    private final Fitness fitness;
+    private final Followers followers;
+    private final SlowLeaderDetector slowness;
+    private final StallTimer applying = new StallTimer();
+    private final StallTimer sequencing = new StallTimer();
+    private final StallTimer outdone = new StallTimer();
+    private boolean hasServed;
+
+    StepDownPolicy(Environment env, Fitness fitness, Followers followers, SlowLeaderDetector slowness) {
+        this.env = env;
+        this.fitness = fitness;
+        this.followers = followers;
+        this.slowness = slowness;
+    }
+
+    /** Ask at every tick. Null to go on leading. */
+    @Nullable
+    StepDown decide(boolean handingOver) {
+        // Each of these keeps time, so each is asked.
+        boolean stalled = isStalled(handingOver);
+        StepDown unfit = forBeingUnfit();
+        boolean slow = slowness.isSlow();
+        if (handingOver) return null;
+        if (stalled && forStalling() instanceof StepDown stepDown) return stepDown;
+        if (unfit != null) return unfit;
+        return slow && followers.bestSuccessor(HeartbeatResponse::wellConnected) instanceof String nearer
+                ? new StepDown(
+                        nearer, 4 * env.electionTimeoutNanos(), "the other voters answer it slowly. Check its network")
+                : null;
+    }
+
+    /** A second at the default timeout, which leaves another for the change of leader. */
+    private boolean isStalled(boolean handingOver) {
+        long applied = env.raft().appliedIndex();
+        long inLog = applying.stalledNanos(!handingOver && env.raft().lastIndex() > applied, applied, env.now());
+        long beforeLog = sequencing.stalledNanos(
+                !handingOver && env.node().hasAppendsWaiting(), env.node().sequencingProgress(), env.now());
+        return Math.max(inLog, beforeLog) > env.electionTimeoutNanos() * 5 / 3;
+    }
+
+    /** The leader is to blame only if it has a healthy majority. Otherwise no other leader would do better. */
+    private @Nullable StepDown forStalling() {
+        Voters voters = env.raft().voters();
+        Predicate<HeartbeatResponse> writes = response -> !response.writingSlowly();
+        String successor = followers.bestSuccessor(writes);
+        if (successor == null
+                || !env.isMajority(voters, voter -> voter.equals(env.id()) || followers.isFit(voter, writes)))
+            return null;
+        fitness.onStalledAsLeader();
+        // A handover must first bring the successor level, and sending entries may be just what this node cannot do.
+        boolean othersCanElect = env.isMajority(voters, voter -> followers.isFit(voter, writes));
+        boolean resigns =
+                othersCanElect && env.raft().commitIndex() < env.raft().lastIndex();
+        return new StepDown(
+                resigns ? null : successor,
+                env.electionTimeoutNanos(),
+                "appends wait and none commits, though a majority is healthy. Check its disk, and its network for large packets");
+    }
+
+    private @Nullable StepDown forBeingUnfit() {
+        String impairment = fitness.impairment();
+        hasServed |= impairment == null && env.rejoin().standing() == Standing.CONFIRMED;
+        String successor = impairment == null ? null : followers.bestSuccessor(_ -> true);
+        // After a cold start all voters become ready at about the same time, and the first is no better than the rest.
+        long graceNanos = hasServed ? GRACE_NANOS : env.electionTimeoutNanos();
+        if (outdone.stalledNanos(successor != null, 0, env.now()) < graceNanos || impairment == null) return null;
+        return new StepDown(successor, env.electionTimeoutNanos(), impairment);
+    }
+}

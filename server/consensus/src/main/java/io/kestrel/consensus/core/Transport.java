@@ -1,0 +1,15 @@
+package io.kestrel.consensus.core;
+
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Calls to other nodes. Each callback comes once, as a step of its own, with null if there was no answer in time. */
+public interface Transport {
+    /** Every other node whose address is known, whether or not it votes. */
+    Collection<String> peers();
+
+    void send(Heartbeat heartbeat, Consumer<@Nullable HeartbeatResponse> onResponse);
+
+    void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus);
+}

@@ -1,0 +1,172 @@
+package io.kestrel.consensus.core;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.consensus.rejoin.Campaign;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One voter's state machine, and the only way into this package's. Each call is a step, as is each callback from the {@link
+ * Environment}. Steps must not overlap. See the package's description for why it is safe.
+ */
+public final class VoterCore {
+    static final Completion CHANGE_UNDER_WAY =
+            new Completion.TryLater("another change of membership is under way; they go one at a time");
+
+    private final Environment env;
+    private final PeerPoller poller;
+    private final ElectionTimer timer;
+    private final Fitness fitness;
+    private final LeaderSearch search;
+
+    /** Of the last term that this node has led. */
+    private @Nullable Leader lastLeader;
+
+    private @Nullable MembershipChange change;
+    private boolean wellConnected;
+
+    public VoterCore(Environment env, PeerPoller poller) {
+        this.env = env;
+        this.poller = poller;
+        timer = new ElectionTimer(env);
+        fitness = new Fitness(env);
+        search = new LeaderSearch(env, poller, this::status);
+    }
+
+    /** Call it every few milliseconds. */
+    public void tick() {
+        if (leader() instanceof Leader leader) {
+            timer.onHeartbeat(env.id(), leader.term);
+            leader.tick();
+        }
+        if (leader() == null) timer.onGone(env.id());
+        reviewHandOver();
+        if (change != null) change.tick();
+        if (wantsLeader()) search.search();
+        else search.rest(timer.leader() != null);
+        wellConnected = SlowLeaderDetector.isWellConnected(env, poller);
+    }
+
+    public HeartbeatResponse onHeartbeat(Heartbeat heartbeat) {
+        // Rejoin rule 1: the standing from before anything that this request could change.
+        Incarnation before = env.rejoin().incarnation();
+        long term = env.raft().term();
+        if (heartbeat.term() >= term && heartbeat.resigning()) {
+            timer.onResigned(heartbeat.leader(), heartbeat.term());
+        } else if (heartbeat.term() >= term) {
+            timer.onHeartbeat(heartbeat.leader(), heartbeat.term());
+            env.raft().learnCommit(new LogPoint(heartbeat.commitIndex(), heartbeat.term()));
+        }
+        boolean writingSlowly = env.node().pendingWriteNanos() > env.electionTimeoutNanos() / 2;
+        return new HeartbeatResponse(
+                before, term, env.raft().durableIndex(), fitness.health(), writingSlowly, wellConnected, env.now());
+    }
+
+    /** Raft has taken entries, or a heartbeat of its own, from this leader. */
+    public void onEntriesFrom(String leader, long term) {
+        timer.onEntriesFrom(leader, term);
+    }
+
+    /** This node has been asked for its vote, or is standing. */
+    public void onElection() {
+        timer.onElection();
+    }
+
+    /** The first sign that a peer's process has died. */
+    public void onDisconnected(String peer) {
+        timer.onGone(peer);
+        if (wantsLeader()) search.search();
+    }
+
+    public void onApplied(long index) {
+        if (leader() instanceof Leader leader) leader.onApplied(index);
+        else reviewHandOver();
+    }
+
+    /** Succeeds with an index that covers all that was committed before this call. It may not be applied yet. */
+    public void readIndex(Consumer<Completion> onEnd) {
+        if (leader() instanceof Leader leader) leader.readIndex(onEnd);
+        else onEnd.accept(Leader.NOT_LEADING);
+    }
+
+    public void change(MembershipChange.Command command, Consumer<Completion> onEnd) {
+        if (!(leader() instanceof Leader leader)) {
+            onEnd.accept(new Completion.TryLater("there is no leader just now"));
+        } else if (change != null && !change.hasEnded()) {
+            onEnd.accept(CHANGE_UNDER_WAY);
+        } else {
+            change = new MembershipChange(env, leader, command, onEnd);
+            change.tick();
+        }
+    }
+
+    /** Hands leadership over, if this node has it and another is fit, because the process is about to stop. */
+    public void retire(Runnable onEnd) {
+        if (leader() instanceof Leader leader && leader.followers.bestSuccessor(_ -> true) instanceof String successor)
+            leader.handOverTo(successor, _ -> onEnd.run());
+        else onEnd.run();
+    }
+
+    public PeerStatus status() {
+        Replication raft = env.raft();
+        return new PeerStatus(
+                env.id(),
+                env.rejoin().incarnation(),
+                env.node().profile(),
+                raft.term(),
+                raft.lastEntry(),
+                raft.voters(),
+                leader() != null ? env.id() : Objects.requireNonNullElse(timer.leader(), ""),
+                wantsLeader(),
+                fitness.health());
+    }
+
+    /** Whom this node believes to lead. */
+    public @Nullable String knownLeader() {
+        return timer.leader();
+    }
+
+    /** The voter that this node is handing over to. */
+    public @Nullable String heir() {
+        return lastLeader != null && lastLeader.lastHandOver() instanceof HandOver handOver ? handOver.heir() : null;
+    }
+
+    /** A term that this node no longer leads, whatever Raft still says; or 0. */
+    public long resignedTerm() {
+        return lastLeader != null && lastLeader.hasResigned() ? lastLeader.term : 0;
+    }
+
+    /** Whether the cluster is known to go on without this node. */
+    public boolean isRemoved() {
+        return search.isRemoved();
+    }
+
+    /** Why another should lead rather than this node, or null. */
+    public @Nullable String impairment() {
+        return fitness.impairment();
+    }
+
+    private boolean wantsLeader() {
+        return timer.hasExpired() && leader() == null;
+    }
+
+    private void reviewHandOver() {
+        if (lastLeader != null && lastLeader.lastHandOver() instanceof HandOver handOver) handOver.review();
+    }
+
+    /** Null unless this node leads. */
+    private @Nullable Leader leader() {
+        long term = env.raft().leadingTerm();
+        long ledTerm = lastLeader == null ? 0 : lastLeader.term;
+        check(term == 0 || term >= ledTerm, "this node leads term %d after term %d", term, ledTerm);
+        if (term > ledTerm && env.rejoin().campaignFor(term) instanceof Campaign<?> won) {
+            if (lastLeader != null && lastLeader.lastHandOver() instanceof HandOver overtaken) overtaken.fail();
+            lastLeader = new Leader(env, timer, fitness, won);
+        }
+        return lastLeader != null && lastLeader.isCurrent() ? lastLeader : null;
+    }
+}

@@ -1,0 +1,96 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that cannot serve appends leaves the lead to one that can. */
+class FitnessToLeadTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aLeaderThatCannotServeHandsOverButNotToAnotherThatCannot() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode fit = cluster.others(leader).getLast();
+            long term = leader.consensus().term();
+
+            cluster.others(leader).getFirst().serves = false;
+            leader.serves = false;
+
+            cluster.await("the fit voter to lead", fit::leads);
+            assertThat(fit.consensus().term()).isEqualTo(term + 1);
+        }
+    }
+
+    @Test
+    void withNobodyFitterTheLeaderStaysUntilThereIs() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode other = cluster.others(leader).getFirst();
+            cluster.others(leader).forEach(follower -> follower.serves = false);
+            leader.serves = false;
+
+            Eventually.throughout(
+                    TestCluster.A_WHILE, () -> assertThat(leader.leads()).isTrue());
+            assertThatThrownBy(() -> Eventually.result(leader.consensus().transferLeadership(other.id)))
+                    .hasMessageContaining("not ready to lead");
+
+            other.serves = true;
+            cluster.await("the fit voter to lead", other::leads);
+        }
+    }
+
+    @Test
+    void aNewcomerIsNotAddedUntilItCouldServe() {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            TestNode leader = cluster.leader();
+            cluster.commit("a");
+            TestNode newcomer = cluster.newNode();
+            newcomer.serves = false;
+            newcomer.start();
+
+            CompletableFuture<Void> added = leader.consensus().addVoter(newcomer.id, newcomer.address);
+            cluster.await("it to have the log", () -> newcomer.applied().keys.contains("a"));
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(leader.consensus().members()).hasSize(1));
+
+            newcomer.serves = true;
+            Eventually.result(added);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aLeaderWhoseLargeWritesHangGivesWayThoughItsHeartbeatsPass(int voters) {
+        try (var cluster = TestCluster.founded(directory, voters)) {
+            cluster.commit("a");
+            TestNode leader = cluster.leader();
+
+            cluster.wires.dropLargePacketsFrom(leader.address);
+            leader.offer("x".repeat(900));
+
+            cluster.commitAmong(cluster.others(leader), "y".repeat(900));
+            cluster.assertAllHold("a", "y".repeat(900));
+        }
+    }
+
+    @Test
+    void aLeaderWhoseAppendsWaitForNoKnownReasonGivesWay() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+
+            leader.sequencerIsStuck = true;
+
+            cluster.commitAmong(cluster.others(leader), "a");
+        }
+    }
+}

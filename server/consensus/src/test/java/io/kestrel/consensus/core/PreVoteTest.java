@@ -1,0 +1,103 @@
+package io.kestrel.consensus.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PreVoteTest {
+    private static final long TIMEOUT = 600_000_000;
+    private static final Voters THREE = Voters.of(List.of("n1", "n2", "n3"));
+
+    private static PeerStatus doubter(String id, long startedMillis, long lastIndex, Health health, Voters voters) {
+        var profile = new PeerStatus.Profile(null, Map.of(), startedMillis, Quorum.LARGEST_MINORITY);
+        return new PeerStatus(
+                id,
+                new Incarnation(1, Standing.CONFIRMED),
+                profile,
+                1,
+                new LogPoint(lastIndex, 1),
+                voters,
+                "",
+                true,
+                health);
+    }
+
+    /** How long the first of these waits before it stands, or -1 if it never does. */
+    private static long waitOf(PeerStatus own, PeerStatus... peers) {
+        PreVote preVote = new PreVote(Quorum.LARGEST_MINORITY, TIMEOUT);
+        Map<String, PeerStatus> byId = Stream.of(peers).collect(Collectors.toMap(PeerStatus::id, peer -> peer));
+        long start = 77;
+        return LongStream.iterate(0, wait -> wait < 10 * TIMEOUT, wait -> wait + TIMEOUT / 60)
+                .filter(wait -> preVote.shouldStand(own, byId, start + wait))
+                .findFirst()
+                .orElse(-1);
+    }
+
+    @Test
+    void ofTwoEqualLogsTheOlderProcessStandsFirst() {
+        PeerStatus young = doubter("n1", 2_000, 1, Health.FIT, THREE);
+        PeerStatus old = doubter("n2", 1_000, 1, Health.FIT, THREE);
+
+        assertThat(waitOf(old, young)).isZero();
+        assertThat(waitOf(young, old)).isEqualTo(TIMEOUT / 4);
+    }
+
+    @Test
+    void anImpairedVoterLetsAFitOneGoFirstWhateverTheirLogs() {
+        PeerStatus impaired = doubter("n1", 1, 9, Health.IMPAIRED, THREE);
+        PeerStatus fit = doubter("n2", 2, 5, Health.FIT, THREE);
+        PeerStatus behind = doubter("n3", 3, 4, Health.FIT, THREE);
+
+        assertThat(waitOf(fit, impaired, behind)).isZero();
+        assertThat(waitOf(impaired, fit, behind)).isEqualTo(TIMEOUT);
+        assertThat(waitOf(behind, impaired, fit)).isEqualTo(-1);
+    }
+
+    @Test
+    void anImpairedVoterDoesNotWaitForOneThatCannotWin() {
+        assertThat(waitOf(doubter("n1", 1, 9, Health.IMPAIRED, THREE), doubter("n2", 2, 5, Health.FIT, THREE)))
+                .isZero();
+    }
+
+    @Test
+    void aStalledVoterNeitherStandsNorCounts() {
+        PeerStatus stalled = doubter("n1", 1, 1, Health.STALLED, THREE);
+        PeerStatus fit = doubter("n2", 2, 1, Health.FIT, THREE);
+
+        assertThat(waitOf(stalled, fit, doubter("n3", 3, 1, Health.FIT, THREE))).isEqualTo(-1);
+        assertThat(waitOf(fit, stalled)).isEqualTo(-1);
+    }
+
+    @Test
+    void aRemovedVoterStandsOnlyWhileOthersStillCountIt() {
+        Voters two = Voters.of(List.of("n2", "n3"));
+        Voters joint = new Voters(two.current(), THREE.current());
+        PeerStatus removed = doubter("n1", 1, 9, Health.FIT, two);
+
+        assertThat(waitOf(removed, doubter("n2", 2, 8, Health.FIT, joint), doubter("n3", 3, 8, Health.FIT, joint)))
+                .isPositive();
+        assertThat(waitOf(removed, doubter("n2", 2, 9, Health.FIT, two), doubter("n3", 3, 9, Health.FIT, two)))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void aMomentIsLeftForVotersThatHaveNotAnsweredYet() {
+        Voters five = Voters.of(List.of("n1", "n2", "n3", "n4", "n5"));
+
+        assertThat(waitOf(
+                        doubter("n1", 1, 1, Health.FIT, five),
+                        doubter("n2", 2, 1, Health.FIT, five),
+                        doubter("n3", 3, 1, Health.FIT, five)))
+                .isEqualTo(TIMEOUT / 60);
+    }
+}
