@@ -114,7 +114,7 @@ public final class Appends implements AutoCloseable {
             workers.deadlines().watch(pending);
             if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
             else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
-            else slowLane.pass(pending);
+            else turns.admit(pending, slowLane::pass);
         }
         return pending.answer;
     }

@@ -49,7 +49,7 @@ record Beaten(PendingAppend pending, List<AppendResult> answers, int member, Bro
     Loss loss(IndexView view) {
         return TimeLimit.until(
                 System.nanoTime() + MOST_LOSS_NANOS,
-                () -> Loss.of(pending.group, member, broken, new IndexHistory(view)));
+                () -> Loss.of(pending.group, member, broken, pending.caller.client(), new IndexHistory(view)));
     }
 
     /**

@@ -2,19 +2,26 @@ package io.kestrel.node.commit;
 
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Query;
 import io.kestrel.node.state.AppliedLog;
-import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Workers;
+import io.kestrel.sequencer.turns.Attempt;
 import io.kestrel.sequencer.turns.ConflictRates;
 import io.kestrel.sequencer.turns.Contest;
 import io.kestrel.sequencer.turns.Loss;
+import io.kestrel.sequencer.turns.Sender;
 import io.kestrel.sequencer.turns.Turns;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -26,12 +33,11 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@link Turns} on a thread of its own, against the index. The answers that pass through here are final already,
- * so nothing in this class can make one wrong, and whenever it is in doubt it answers at once.
+ * Runs {@link Turns} on a thread of its own. It only delays appends that have not been judged, and answers that are final
+ * already, so nothing in this class can make an answer wrong. Whenever it is in doubt it delays nothing.
  */
 final class TurnKeeper implements AutoCloseable {
-    private static final long TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
-    private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Time to read the missed events before the deadline. */
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -43,12 +49,17 @@ final class TurnKeeper implements AutoCloseable {
     private final AppliedLog applied;
     private final FairPool pool;
     private final Failures failures;
-    private final Queue<Beaten> inbox = new MpscUnboundedArrayQueue<>(1024);
+    private final Queue<Runnable> inbox = new MpscUnboundedArrayQueue<>(1024);
     private final Turns<Beaten> turns;
     private final ConflictRates rates = new ConflictRates(System.nanoTime());
     private final Consumer<Set<Integer>> announceQueued;
     private final Loop loop;
-    private long reportedNanos = System.nanoTime();
+    private final Map<PendingAppend, Attempt> attempts = new IdentityHashMap<>();
+    private long tickedNanos = System.nanoTime();
+
+    /** The end of the latest append that won a turn. */
+    private long lastWin;
+
     private volatile Map<Contest, Integer> queues = Map.of();
 
     TurnKeeper(int mostHeld, LocalState state, Workers workers, Consumer<Set<Integer>> announceQueued) {
@@ -62,6 +73,25 @@ final class TurnKeeper implements AutoCloseable {
         loop.start();
     }
 
+    /** On the leader, before the append is judged. {@code next} may get it later, and on another thread. */
+    void admit(PendingAppend pending, Consumer<PendingAppend> next) {
+        Map<Contest, Integer> hot = queues;
+        Contest contest = hot.isEmpty() ? null : hotContest(pending.group, hot.keySet());
+        if (contest == null) {
+            next.accept(pending);
+            return;
+        }
+        Event first = pending.group.members().getFirst().events().getFirst();
+        Attempt attempt = new Attempt(contest, Sender.of(pending.caller.client(), first), () -> {
+            pending.answer.thenAccept(answers -> post(() -> onAnswered(pending, answers.getFirst())));
+            if (!pending.isAnswered()) next.accept(pending);
+        });
+        post(() -> {
+            attempts.put(pending, attempt);
+            turns.onAttempt(attempt, System.nanoTime());
+        });
+    }
+
     void answer(PendingAppend pending, List<AppendResult> answers) {
         Beaten beaten = Beaten.among(pending, answers);
         if (beaten == null) {
@@ -69,14 +99,11 @@ final class TurnKeeper implements AutoCloseable {
             return;
         }
         pending.settle(answers);
-        indexed.reach(beaten.broken().position().value(), pending.giveUpNanos()).whenComplete((_, _) -> {
-            inbox.add(beaten);
-            loop.signal();
-        });
+        whenIndexed(beaten.broken().position().value(), pending, () -> queue(beaten, System.nanoTime()));
     }
 
     static int idOf(Contest contest) {
-        return contest.name().hashCode();
+        return Long.hashCode(contest.id());
     }
 
     /** The most contested tags, for operators. */
@@ -102,16 +129,44 @@ final class TurnKeeper implements AutoCloseable {
                 .toList();
     }
 
-    private long turn() {
-        long nowNanos = System.nanoTime();
-        int taken = 0;
-        while (taken < MOST_AT_ONCE && inbox.poll() instanceof Beaten beaten) {
-            queue(beaten, nowNanos);
-            taken++;
+    private static @Nullable Contest hotContest(Group group, Set<Contest> hot) {
+        for (Clause clause : group.clauses(0)) {
+            if (clause.tolerate() > 0) continue;
+            if (clause.query().matchesEverything() && hot.contains(Contest.EVERYTHING)) return Contest.EVERYTHING;
+            for (Query.Item item : clause.query().items()) {
+                Contest contest = Contest.over(item);
+                if (hot.contains(contest)) return contest;
+            }
         }
-        if (turns.isBusy()) tick(nowNanos);
+        return null;
+    }
+
+    private void whenIndexed(long position, PendingAppend pending, Runnable task) {
+        indexed.reach(position, pending.giveUpNanos()).whenComplete((_, _) -> post(task));
+    }
+
+    private void post(Runnable task) {
+        inbox.add(task);
+        loop.signal();
+    }
+
+    private long turn() {
+        int taken = 0;
+        for (; taken < MOST_AT_ONCE && inbox.poll() instanceof Runnable task; taken++) task.run();
+        long nowNanos = System.nanoTime();
+        if (turns.hot().size() != queues.size() || (!queues.isEmpty() && nowNanos - tickedNanos >= TICK_NANOS))
+            tick(nowNanos);
         if (taken == MOST_AT_ONCE) return Loop.AGAIN;
-        return turns.isBusy() ? TICK_NANOS : Loop.UNTIL_SIGNALLED;
+        return queues.isEmpty() ? Loop.UNTIL_SIGNALLED : TICK_NANOS;
+    }
+
+    private void onAnswered(PendingAppend pending, AppendResult answer) {
+        Attempt attempt = attempts.remove(pending);
+        if (attempt == null) return;
+        boolean won = answer instanceof Committed committed && !committed.duplicate();
+        if (answer instanceof Committed committed)
+            lastWin = Math.max(lastWin, committed.last().value());
+        turns.onJudged(attempt, won, System.nanoTime());
     }
 
     private void queue(Beaten beaten, long nowNanos) {
@@ -122,12 +177,12 @@ final class TurnKeeper implements AutoCloseable {
             }
         }
         if (loss == null || !beaten.takesTurns()) {
-            release(beaten);
+            send(beaten);
             return;
         }
         PendingAppend pending = beaten.pending();
         long marginNanos = Math.min(MOST_MARGIN_NANOS, (pending.giveUpNanos() - nowNanos) / 8);
-        turns.onLoss(loss, pending.caller.client(), pending.giveUpNanos() - marginNanos, beaten, nowNanos);
+        turns.onLoss(loss, attempts.remove(pending), pending.giveUpNanos() - marginNanos, beaten, nowNanos);
     }
 
     /** Null for a loss to an old event, which no crowd is racing for, and for one too costly to look into here. */
@@ -147,21 +202,23 @@ final class TurnKeeper implements AutoCloseable {
     }
 
     private void tick(long nowNanos) {
-        try {
-            turns.tick(new IndexHistory(indexed.view()), nowNanos);
-        } catch (RuntimeException failure) {
-            failures.explain(failure);
-            turns.releaseAll(nowNanos);
-        }
-        if (turns.isBusy() && nowNanos - reportedNanos < REPORT_NANOS) return;
-        reportedNanos = nowNanos;
+        tickedNanos = nowNanos;
+        turns.tick(nowNanos);
+        boolean sameLines = turns.hot().equals(queues.keySet());
         queues = turns.queues();
+        if (sameLines) return;
         announceQueued.accept(queues.keySet().stream().map(TurnKeeper::idOf).collect(Collectors.toUnmodifiableSet()));
     }
 
+    /** The answer must show the latest win, or the turn that it gives would be lost to that. */
     private void release(Beaten held) {
-        Beaten beaten =
-                held.takesTurns() && recentLoss(held) instanceof Loss loss ? held.brokenAt(loss.lostTo()) : held;
+        whenIndexed(
+                lastWin,
+                held.pending(),
+                () -> send(recentLoss(held) instanceof Loss loss ? held.brokenAt(loss.lostTo()) : held));
+    }
+
+    private void send(Beaten beaten) {
         PendingAppend pending = beaten.pending();
         if (!beaten.wantsMissed() || pending.isAnswered()) {
             pending.complete(beaten.answers());

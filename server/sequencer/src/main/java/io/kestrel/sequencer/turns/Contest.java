@@ -13,8 +13,9 @@ public record Contest(Query.Item item) {
                 : new Contest(new Query.Item(List.of(), sorted(item.tags())));
     }
 
-    public Query query() {
-        return Query.of(item);
+    /** A hash that is the same on every node. */
+    public long id() {
+        return Sender.hash(Sender.hash(0, item.types()) + 1, item.tags());
     }
 
     /** For operators. */

@@ -1,60 +1,64 @@
 package io.kestrel.sequencer.turns;
 
-import io.kestrel.model.Query;
-import io.kestrel.sequencer.History;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The losers of one contest. They leave in rounds, and a round ends when somebody wins or nobody has for a while.
+ * The rivals in one contest, who take turns. A round gives the turn to the first loser in line, by releasing its answer, and
+ * defers everyone else's attempts. It ends when somebody wins, or that loser has lost again or not come back in time. The
+ * deferred attempts are then judged; if the round was won they have lost, and join the back of the line.
  *
- * <p>A round releases one loser for as long as released losers come back and lose again. When they stop doing so, the
- * rounds double: the tag is sold out, or its buyers walk away, and the rest should hear that soon, but not all
- * at once.
+ * <p>While released losers do not come back, each round releases twice as many: the tag is sold out, or its buyers walk away,
+ * and the rest should hear that soon, but not all at once.
  */
 final class Line<T> {
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long MOST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** Growing costs a wasted attempt if the storm is still on, so it is tried only after this many clean wins. */
-    private static final int CLEAN_ROUNDS_TO_GROW = 8;
-
-    private static final int CALM_ROUND_SIZE = 4096;
+    private static final int LARGEST_ROUND = 4096;
 
     /** Each that is released comes back for a read. Spread over this long, they add little to the load. */
     private static final long DISPERSAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private final Query contested;
+    private final Consumer<Waiter<T>> release;
     private final PriorityQueue<Waiter<T>> waiters = new PriorityQueue<>(Comparator.comparing(waiter -> waiter.place));
+    private final Queue<Attempt> deferred = new ArrayDeque<>();
     private final Map<Long, Long> lastRankOfClient = new HashMap<>();
     private long servedRank;
     private int length;
-
     private int longest;
     private long nextReleaseNanos;
+    private long usualAwayNanos;
+    private long lastRetryNanos;
+
+    private long round = 1;
+    private long roundEndsNanos;
     private int roundSize = 1;
     private int leftInRound = 1;
-    private int cleanRounds;
-    private long roundBeganNanos;
-    private long seenThrough;
-    private long roundTripNanos;
+    private boolean anyCameBack;
 
-    Line(Contest contest, long lostTo, long nowNanos) {
-        this.contested = contest.query();
-        this.seenThrough = lostTo;
-        this.roundBeganNanos = nowNanos;
+    // In this round: those who have the turn, and other attempts that were let through, until they are judged.
+    private int holders;
+    private int others;
+
+    Line(Consumer<Waiter<T>> release, long nowNanos) {
+        this.release = release;
         this.nextReleaseNanos = nowNanos;
+        this.lastRetryNanos = nowNanos;
     }
 
     void join(Waiter<T> waiter) {
         if (waiter.place.rank() == Place.UNRANKED) {
-            long rank = lastRankOfClient.merge(waiter.client, servedRank + 1, (last, next) -> Math.max(last + 1, next));
+            long rank = lastRankOfClient.merge(
+                    waiter.loss.sender().client(), servedRank + 1, (last, next) -> Math.max(last + 1, next));
             waiter.place = new Place(rank, waiter.place.arrival());
         }
         waiter.line = this;
@@ -66,47 +70,89 @@ final class Line<T> {
         length--;
     }
 
-    void onLostAgain(long nanosAway) {
-        learnRoundTrip(nanosAway);
-        roundSize = 1;
-        leftInRound = Math.min(leftInRound, 1);
-        cleanRounds = 0;
-    }
-
-    void tick(History history, long nowNanos) {
-        boolean won = history.newest(contested, seenThrough) != 0;
-        seenThrough = Math.max(seenThrough, history.head());
-        if (!won
-                && nowNanos - roundBeganNanos
-                        < Math.clamp(2 * roundTripNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS)) return;
-
-        if (won) learnRoundTrip(nowNanos - roundBeganNanos);
-        if (!won || ++cleanRounds > CLEAN_ROUNDS_TO_GROW) roundSize = Math.min(2 * roundSize, CALM_ROUND_SIZE);
-        leftInRound = roundSize;
-        roundBeganNanos = nowNanos;
-        forgetTheGone();
-    }
-
-    /** The next waiter whose turn it is, if any. */
-    @Nullable
-    Waiter<T> next(long nowNanos) {
-        if (leftInRound < roundSize && nowNanos - nextReleaseNanos < 0) return null;
-        while (leftInRound > 0 && waiters.poll() instanceof Waiter<T> first) {
-            if (first.isReleased()) continue;
-            if (leftInRound < roundSize) keepGap(nowNanos);
-            leftInRound--;
-            servedRank = Math.max(servedRank, first.place.rank());
-            return first;
+    void onAttempt(Attempt attempt, long nowNanos) {
+        RecentLosers.Entry earlier = attempt.retries;
+        if (earlier == null) {
+            deferred.add(attempt);
+            return;
         }
-        return null;
+        // One that comes back late is let through as well. It has waited longer than whoever has the turn now.
+        usualAwayNanos += (Math.min(earlier.awayNanos, MOST_PATIENCE_NANOS) - usualAwayNanos) / 8;
+        lastRetryNanos = nowNanos;
+        anyCameBack = true;
+        letThrough(attempt, earlier.round == round, nowNanos);
+    }
+
+    void onJudged(Attempt attempt, boolean won, long nowNanos) {
+        if (attempt.round == round && !attempt.hasTheTurn) others--;
+        boolean lastHolder = attempt.round == round && attempt.hasTheTurn && --holders == 0;
+        if (!won && attempt.retries != null) roundSize = 1;
+        // A first attempt may rest on a read from before its turn, so the turn goes on with a retry.
+        if (!won && lastHolder && attempt.retries == null && length > 0) leftInRound = 1;
+        else if (won || lastHolder) endRound(nowNanos);
+    }
+
+    /** Does whatever is due. */
+    void advance(long nowNanos) {
+        if (holders + others > 0 && nowNanos - roundEndsNanos >= 0) endRound(nowNanos);
+        while (nextWaiter(nowNanos) instanceof Waiter<T> next) {
+            long awayNanos = Math.max(usualAwayNanos, next.awayNanos);
+            if (holders++ == 0)
+                roundEndsNanos = nowNanos + Math.clamp(2 * awayNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+            next.round = round;
+            release.accept(next);
+        }
+        if (holders + others == 0 && !deferred.isEmpty()) {
+            // Nobody is ahead of it, so it has the turn without having lost first.
+            holders = 1;
+            leftInRound = 0;
+            letThrough(deferred.remove(), true, nowNanos);
+        }
     }
 
     int length() {
         return length;
     }
 
-    boolean hasCalmedDown() {
-        return length == 0 && roundSize == CALM_ROUND_SIZE;
+    /** Nobody retries any more, so there is no reason to hold up a further loser. */
+    boolean hasCalmedDown(long nowNanos) {
+        return nowNanos - lastRetryNanos > 2 * MOST_PATIENCE_NANOS;
+    }
+
+    boolean isEmpty() {
+        return length == 0 && deferred.isEmpty();
+    }
+
+    private void endRound(long nowNanos) {
+        if (holders > 0 && !anyCameBack) roundSize = Math.min(2 * roundSize, LARGEST_ROUND);
+        round++;
+        leftInRound = roundSize;
+        anyCameBack = false;
+        holders = 0;
+        others = 0;
+        while (!deferred.isEmpty()) letThrough(deferred.remove(), false, nowNanos);
+        forgetTheGone();
+    }
+
+    private void letThrough(Attempt attempt, boolean hasTheTurn, long nowNanos) {
+        attempt.line = this;
+        attempt.round = round;
+        attempt.hasTheTurn = hasTheTurn;
+        if (hasTheTurn || holders == 0) roundEndsNanos = nowNanos + MOST_PATIENCE_NANOS;
+        if (!hasTheTurn) others++;
+        attempt.proceed.run();
+    }
+
+    private @Nullable Waiter<T> nextWaiter(long nowNanos) {
+        if (holders > 0 && nowNanos - nextReleaseNanos < 0) return null;
+        while (leftInRound > 0 && waiters.poll() instanceof Waiter<T> first) {
+            if (first.isReleased()) continue;
+            if (holders > 0) keepGap(nowNanos);
+            leftInRound--;
+            servedRank = Math.max(servedRank, first.place.rank());
+            return first;
+        }
+        return null;
     }
 
     private void keepGap(long nowNanos) {
@@ -115,17 +161,14 @@ final class Line<T> {
         nextReleaseNanos += Math.min(LONGEST_GAP_NANOS, DISPERSAL_NANOS / longest);
     }
 
-    private void learnRoundTrip(long nanos) {
-        roundTripNanos += (Math.min(nanos, MOST_PATIENCE_NANOS) - roundTripNanos) / 8;
-    }
-
     /** A line may stay open for hours, so it must not keep what deadlines and departed clients leave behind. */
     private void forgetTheGone() {
         if (waiters.size() > 2L * length + 1024) waiters.removeIf(Waiter::isReleased);
         if (lastRankOfClient.size() > 2L * length + 1024) {
             lastRankOfClient.clear();
             for (Waiter<T> waiter : waiters) {
-                if (!waiter.isReleased()) lastRankOfClient.merge(waiter.client, waiter.place.rank(), Math::max);
+                if (!waiter.isReleased())
+                    lastRankOfClient.merge(waiter.loss.sender().client(), waiter.place.rank(), Math::max);
             }
         }
     }

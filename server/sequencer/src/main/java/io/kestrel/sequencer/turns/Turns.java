@@ -1,14 +1,14 @@
 package io.kestrel.sequencer.turns;
 
-import io.kestrel.sequencer.History;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the Conflict answers on a hot tag and releases them in turn.
+ * Lets the rivals for a hot tag try one at a time, in order.
  *
  * <p>Under a plain condition one rival wins each round, however many try, and a client retries when it hears that it
  * lost. So the moment of that answer is the store's handle on any client. Losers are answered at once until one comes
@@ -24,66 +24,84 @@ public final class Turns<T> {
     private final Map<Contest, Line<T>> lines = new LinkedHashMap<>();
     private final PriorityQueue<Waiter<T>> byDeadline =
             new PriorityQueue<>((a, b) -> Long.signum(a.answerByNanos - b.answerByNanos));
-    private final Tickets tickets;
+    private final RecentLosers recentLosers;
     private long arrivals;
+    private long nowNanos;
     private int waiting;
 
     /** With {@code mostWaiting} answers held, further losers are answered at once. */
     public Turns(int mostWaiting, Consumer<T> release) {
         this.mostWaiting = mostWaiting;
         this.release = release;
-        this.tickets = new Tickets(mostWaiting);
+        this.recentLosers = new RecentLosers(mostWaiting);
     }
 
-    /** Releases {@code answer} now, or from a {@link #tick} no later than the first after {@code answerByNanos}. */
-    public void onLoss(Loss loss, long client, long answerByNanos, T answer, long nowNanos) {
-        Tickets.Ticket earlier = tickets.take(loss.loser(), nowNanos);
-        Line<T> line = lines.get(loss.contest());
-        if (earlier != null && loss.lostTo() > earlier.lostTo()) {
-            if (line == null && lines.size() < MOST_LINES) {
-                line = new Line<>(loss.contest(), loss.lostTo(), nowNanos);
-                lines.put(loss.contest(), line);
-            }
-            if (line != null) line.onLostAgain(nowNanos - earlier.releasedNanos());
-        }
+    /** The contests that have a line. An append in one of them should go through {@link #onAttempt}. */
+    public Set<Contest> hot() {
+        return lines.keySet();
+    }
 
-        Waiter<T> waiter = new Waiter<>(loss, client, answerByNanos, answer);
-        waiter.place = earlier != null ? earlier.place() : new Place(Place.UNRANKED, arrivals++);
-        waiting++;
-        if (line == null || waiting > mostWaiting) {
-            release(waiter, nowNanos);
+    /** Lets it proceed, now or at the end of the round. Tell {@link #onJudged} or {@link #onLoss} what became of it. */
+    public void onAttempt(Attempt attempt, long now) {
+        nowNanos = now;
+        Line<T> line = lines.get(attempt.contest);
+        if (line == null) {
+            attempt.proceed.run();
             return;
         }
-        line.join(waiter);
-        byDeadline.add(waiter);
-        serve(line, nowNanos);
+        attempt.retries = recentLosers.take(attempt.contest, attempt.sender, now);
+        line.onAttempt(attempt, now);
+        line.advance(now);
     }
 
-    /** Call whenever the history grows, and every millisecond or so while {@link #isBusy()}. */
-    public void tick(History history, long nowNanos) {
-        while (byDeadline.peek() instanceof Waiter<T> first
-                && (first.isReleased() || first.answerByNanos - nowNanos <= 0)) {
-            release(byDeadline.remove(), nowNanos);
+    /** Only the first word about an attempt counts. */
+    public void onJudged(Attempt attempt, boolean won, long now) {
+        nowNanos = now;
+        Line<?> line = attempt.line;
+        attempt.line = null;
+        if (line == null) return;
+        line.onJudged(attempt, won, now);
+        line.advance(now);
+    }
+
+    /**
+     * Releases {@code answer} now, or later, but by the first {@link #tick} after {@code answerByNanos}.
+     *
+     * @param attempt null if its contest was not hot when it arrived
+     */
+    public void onLoss(Loss loss, @Nullable Attempt attempt, long answerByNanos, T answer, long now) {
+        nowNanos = now;
+        RecentLosers.Entry earlier = attempt != null && attempt.line != null
+                ? attempt.retries
+                : recentLosers.take(loss.contest(), loss.sender(), now);
+        boolean lostAgain = earlier != null && loss.lostTo() > earlier.loss.lostTo();
+        if (lostAgain && lines.size() < MOST_LINES)
+            lines.computeIfAbsent(loss.contest(), _ -> new Line<>(this::release, now));
+
+        Waiter<T> waiter = new Waiter<>(loss, new Place(Place.UNRANKED, arrivals++), answerByNanos, answer);
+        if (earlier != null && lostAgain) waiter.place = earlier.place;
+        waiter.awayNanos = recentLosers.awayNanosOf(loss);
+        Line<T> line = lines.get(loss.contest());
+        if (++waiting > mostWaiting || line == null || line.hasCalmedDown(now)) {
+            release(waiter);
+        } else {
+            line.join(waiter);
+            byDeadline.add(waiter);
+        }
+        if (attempt != null) onJudged(attempt, false, now);
+        if (line != null) line.advance(now);
+    }
+
+    /** Call every millisecond or so while any contest is hot. */
+    public void tick(long now) {
+        nowNanos = now;
+        while (byDeadline.peek() instanceof Waiter<T> first && (first.isReleased() || first.answerByNanos - now <= 0)) {
+            release(byDeadline.remove());
         }
         // Those who had their turn long before their deadline would otherwise pile up behind one who still waits.
         if (byDeadline.size() > 2L * waiting + 1024) byDeadline.removeIf(Waiter::isReleased);
-
-        for (Iterator<Line<T>> open = lines.values().iterator(); open.hasNext(); ) {
-            Line<T> line = open.next();
-            line.tick(history, nowNanos);
-            serve(line, nowNanos);
-            if (line.hasCalmedDown()) open.remove();
-        }
-    }
-
-    /** For when there is no history to follow the contests in. */
-    public void releaseAll(long nowNanos) {
-        while (byDeadline.poll() instanceof Waiter<T> waiter) release(waiter, nowNanos);
-        lines.clear();
-    }
-
-    public boolean isBusy() {
-        return !lines.isEmpty();
+        for (Line<T> line : lines.values()) line.advance(now);
+        lines.values().removeIf(line -> line.isEmpty() && line.hasCalmedDown(now));
     }
 
     /** How many wait in each line. */
@@ -93,16 +111,12 @@ public final class Turns<T> {
         return queues;
     }
 
-    private void serve(Line<T> line, long nowNanos) {
-        for (Waiter<T> next = line.next(nowNanos); next != null; next = line.next(nowNanos)) release(next, nowNanos);
-    }
-
-    private void release(Waiter<T> waiter, long nowNanos) {
+    private void release(Waiter<T> waiter) {
         T answer = waiter.takeAnswer();
         if (answer == null) return;
         waiting--;
         if (waiter.line != null) waiter.line.onLeft();
-        tickets.keep(waiter.loss.loser(), new Tickets.Ticket(waiter.place, waiter.loss.lostTo(), nowNanos));
+        recentLosers.add(new RecentLosers.Entry(waiter.loss, waiter.place, waiter.round, nowNanos));
         release.accept(answer);
     }
 }

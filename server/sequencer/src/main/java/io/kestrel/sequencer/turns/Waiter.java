@@ -5,18 +5,23 @@ import org.jspecify.annotations.Nullable;
 /** A held answer. */
 final class Waiter<T> {
     final Loss loss;
-    final long client;
     final long answerByNanos;
-    Place place = new Place(Place.UNRANKED, 0);
+    Place place;
+
+    /** How long it took to come back the last time, or 0. A distant rival's turn lasts longer. */
+    long awayNanos;
+
+    /** The round in which it was given the turn, or 0. */
+    long round;
 
     @Nullable
     Line<T> line;
 
     private @Nullable T answer;
 
-    Waiter(Loss loss, long client, long answerByNanos, T answer) {
+    Waiter(Loss loss, Place place, long answerByNanos, T answer) {
         this.loss = loss;
-        this.client = client;
+        this.place = place;
         this.answerByNanos = answerByNanos;
         this.answer = answer;
     }

@@ -2,16 +2,21 @@ package io.kestrel.sequencer.turns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
-import io.kestrel.sequencer.PlainLog;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Buyers who read, append on a plain condition and retry the moment they lose, in simulated milliseconds. */
 class TurnsTest {
@@ -19,15 +24,18 @@ class TurnsTest {
     private static final int ROUND_TRIP = 3;
     private static final Contest PROMO = Contest.over(new Query.Item(List.of("Used"), List.of("promo:X")));
 
-    private record Buyer(int number, long client, long deadline) {}
+    /** @param again whether it competes again after each win */
+    private record Buyer(int number, long client, long subject, long deadline, int roundTrip, boolean again) {}
 
-    private record Attempt(Buyer buyer, long readAt, long arrives) {}
+    private record Step(long at, long order, Runnable work) {}
 
-    private final PlainLog log = new PlainLog();
-    private final ArrayDeque<Attempt> travelling = new ArrayDeque<>();
+    private final PriorityQueue<Step> future =
+            new PriorityQueue<>(Comparator.comparingLong(Step::at).thenComparingLong(Step::order));
     private final Turns<Buyer> turns = new Turns<>(100_000, this::onConflictAnswered);
     private final List<Buyer> winners = new ArrayList<>();
     private long supply = Long.MAX_VALUE;
+    private long head;
+    private long steps;
     private long now;
     private int open;
     private int attempts;
@@ -69,6 +77,39 @@ class TurnsTest {
         assertThat(winners.stream().map(Buyer::client).toList().indexOf(2L)).isLessThan(10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "8, false", "8, true"})
+    void workersWhoKeepCompetingWinWithinAFactorOfTwo(int workers, boolean sameTags) {
+        Map<Integer, Long> wins = compete(workers, sameTags, worker -> 2 + worker);
+
+        assertThat(wins).hasSize(workers);
+        assertThat(2 * Collections.min(wins.values())).isGreaterThanOrEqualTo(Collections.max(wins.values()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDistantWorkerWinsEveryOtherAttemptAgainstANearOne(boolean sameTags) {
+        Map<Integer, Long> wins = compete(2, sameTags, worker -> worker == 0 ? 1 : 50);
+
+        assertThat(wins.get(1)).isGreaterThan(20_000 / 50 / 2 * 9 / 10);
+    }
+
+    @Test
+    void aLoserIsNotTakenForOneOnAnotherTagWithTheSameHashCode() {
+        List<Integer> answered = new ArrayList<>();
+        Turns<Integer> calm = new Turns<>(100, answered::add);
+
+        for (int loser = 0; loser < 100; loser++) {
+            String tag = loser % 2 == 0 ? "name:Aa" : "name:BB";
+            Contest contest = Contest.over(new Query.Item(List.of(), List.of(tag)));
+            Loss loss = new Loss(contest, 1 + loser % 2, Sender.of(7, Event.of("Claimed", tag)));
+            calm.onLoss(loss, null, Long.MAX_VALUE, loser, 0);
+        }
+
+        assertThat(answered).hasSize(100);
+        assertThat(calm.hot()).isEmpty();
+    }
+
     @Test
     void everyHeldAnswerLeavesByItsDeadline() {
         arrive(5000, number -> number, 200);
@@ -85,20 +126,20 @@ class TurnsTest {
         Turns<Integer> calm = new Turns<>(100, answered::add);
 
         for (int loser = 0; loser < 1000; loser++)
-            calm.onLoss(new Loss(PROMO, 1 + loser, loser), loser, Long.MAX_VALUE, loser, 0);
+            calm.onLoss(new Loss(PROMO, 1 + loser, new Sender(loser, loser)), null, Long.MAX_VALUE, loser, 0);
 
         assertThat(answered).hasSize(1000);
-        assertThat(calm.isBusy()).isFalse();
+        assertThat(calm.hot()).isEmpty();
     }
 
     @Test
     void beyondItsBoundTheQueueAnswersAtOnce() {
         List<Integer> answered = new ArrayList<>();
         Turns<Integer> small = new Turns<>(10, answered::add);
-        small.onLoss(new Loss(PROMO, 1, 0), 0, Long.MAX_VALUE, 0, 0);
+        small.onLoss(new Loss(PROMO, 1, new Sender(0, 0)), null, Long.MAX_VALUE, 0, 0);
 
         for (int loser = 0; loser < 100; loser++)
-            small.onLoss(new Loss(PROMO, 2, loser), loser, Long.MAX_VALUE, loser, 0);
+            small.onLoss(new Loss(PROMO, 2, new Sender(loser, loser)), null, Long.MAX_VALUE, loser, 0);
 
         assertThat(small.queues()).containsExactly(Map.entry(PROMO, 10));
         assertThat(answered).hasSize(91);
@@ -119,10 +160,19 @@ class TurnsTest {
         assertThat(rates.perSecond(20_000 * MILLI)).isEmpty();
     }
 
+    /** Each worker's wins in 20 s. */
+    private Map<Integer, Long> compete(int workers, boolean sameTags, IntUnaryOperator roundTripOf) {
+        open = workers;
+        for (int i = 0; i < workers; i++)
+            tryToBuy(new Buyer(i, i, sameTags ? 0 : i, 20_000, roundTripOf.applyAsInt(i), true));
+        runUntilAllAnswered();
+        return winners.stream().collect(Collectors.groupingBy(Buyer::number, Collectors.counting()));
+    }
+
     private void arrive(int buyers, IntToLongFunction clientOf, long deadline) {
         open = buyers;
         for (int number = 0; number < buyers; number++)
-            tryToBuy(new Buyer(number, clientOf.applyAsLong(number), deadline));
+            tryToBuy(new Buyer(number, clientOf.applyAsLong(number), number, deadline, ROUND_TRIP, false));
     }
 
     private void onConflictAnswered(Buyer buyer) {
@@ -132,34 +182,46 @@ class TurnsTest {
     }
 
     private void tryToBuy(Buyer buyer) {
-        if (log.head() >= supply || now + ROUND_TRIP > buyer.deadline()) open--;
-        else travelling.add(new Attempt(buyer, log.head(), now + ROUND_TRIP));
+        long readAt = head;
+        if (head >= supply || now + buyer.roundTrip() > buyer.deadline()) open--;
+        else at(now + buyer.roundTrip(), () -> reachLeader(buyer, readAt));
+    }
+
+    private void reachLeader(Buyer buyer, long readAt) {
+        Attempt[] attempt = new Attempt[1];
+        Runnable proceed = () -> at(now, () -> judge(buyer, readAt, attempt[0]));
+        attempt[0] = new Attempt(PROMO, new Sender(buyer.client(), buyer.subject()), proceed);
+        turns.onAttempt(attempt[0], now * MILLI);
+    }
+
+    private void at(long time, Runnable work) {
+        future.add(new Step(time, steps++, work));
     }
 
     private void runUntilAllAnswered() {
         while (open > 0) {
             now++;
-            while (travelling.peek() instanceof Attempt next && next.arrives() <= now) sequence(travelling.remove());
+            while (future.peek() instanceof Step next && next.at() <= now)
+                future.remove().work().run();
             answered = 0;
-            turns.tick(log.asOf(log.head()), now * MILLI);
+            turns.tick(now * MILLI);
             mostHeldAnsweredAtOnce = Math.max(mostHeldAnsweredAtOnce, answered);
+            while (future.peek() instanceof Step next && next.at() <= now)
+                future.remove().work().run();
         }
     }
 
-    private void sequence(Attempt attempt) {
+    private void judge(Buyer buyer, long readAt, Attempt attempt) {
         attempts++;
-        Buyer buyer = attempt.buyer();
-        if (attempt.readAt() == log.head()) {
-            log.add(Append.of(Event.of("Used", "promo:X")));
-            winners.add(buyer);
-            open--;
-        } else {
-            turns.onLoss(
-                    new Loss(PROMO, log.head(), buyer.number()),
-                    buyer.client(),
-                    buyer.deadline() * MILLI,
-                    buyer,
-                    now * MILLI);
+        if (readAt != head) {
+            Loss loss = new Loss(PROMO, head, attempt.sender);
+            turns.onLoss(loss, attempt, buyer.deadline() * MILLI, buyer, now * MILLI);
+            return;
         }
+        head++;
+        winners.add(buyer);
+        turns.onJudged(attempt, true, now * MILLI);
+        if (buyer.again()) tryToBuy(buyer);
+        else open--;
     }
 }
