@@ -3,24 +3,38 @@ package io.kestrel.client;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Limits;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
+import io.kestrel.protocol.StoreGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operator can ask of a cluster. Each call is made once, to the first node that answers, and blocks. It fails
+ * What an operator can ask of a cluster. Each call blocks. Except for rules it is made once, to the first node that answers. It fails
  * with an {@link UnavailableException} if trying again may help, and otherwise an {@link InvalidRequestException}.
  */
 public final class Admin {
+    private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private record Answering(Node node, NodeStatus status) {}
 
     private final Route route;
@@ -60,6 +74,51 @@ public final class Admin {
                 AdminWire.TransferLeaderRequest.newBuilder()
                         .setId(id == null ? "" : id)
                         .build());
+    }
+
+    /**
+     * Sets a rule, in place of any of the same name, and returns the position after which it holds. It is sent again until
+     * the timeout, and if that passes it may still take effect.
+     */
+    public Position setRule(Rule rule) {
+        return change(RuleChange.set(rule));
+    }
+
+    /** As {@link #setRule}. It is no error if there is no such rule. */
+    public Position removeRule(String name) {
+        return change(RuleChange.remove(name));
+    }
+
+    /** Every rule in force, in the order of their names. A token that may read is enough. */
+    public List<Rule> rules() {
+        List<Rule> rules = new ArrayList<>();
+        RuleList page;
+        do {
+            String after = rules.isEmpty() ? "" : rules.get(rules.size() - 1).name();
+            var request = RuleWire.listRequest(after, Consistency.FRESH);
+            page = RuleWire.fromWire(askUntilTimeout(StoreGrpc.getListRulesMethod(), request));
+            rules.addAll(page.rules());
+        } while (page.truncated());
+        return rules;
+    }
+
+    /**
+     * One page of the tags whose history already breaks a rule, which need not be in force.
+     *
+     * @param afterTag empty, or the previous page's {@code resumeAfter}
+     */
+    public RuleViolations checkRule(Rule rule, String afterTag) {
+        var request = AdminWire.CheckRuleRequest.newBuilder()
+                .setRule(RuleWire.toWire(rule))
+                .setAfter(afterTag)
+                .build();
+        return RuleWire.fromWire(askUntilTimeout(AdminGrpc.getCheckRuleMethod(), request));
+    }
+
+    private Position change(RuleChange change) {
+        Limits.validate(change);
+        return Position.of(askUntilTimeout(AdminGrpc.getChangeRuleMethod(), RuleWire.toWire(change))
+                .getPosition());
     }
 
     /** Vouches that the disk of the node at the client's first address, and no other, holds all it ever acknowledged. */
@@ -107,6 +166,26 @@ public final class Admin {
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {
         return Loop.await(onLoop(nodes ->
                 firstToAnswer(nodes).thenCompose(first -> Unary.call(route, first.node(), method, request, timeout))));
+    }
+
+    /** For calls that are safe to repeat. A {@link NodeHandle} still makes only one attempt. */
+    private <Q extends MessageLite, A> A askUntilTimeout(MethodDescriptor<Q, A> method, Q request) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            try {
+                return Loop.await(onLoop(nodes -> {
+                    Node node = route.nodeForAppends();
+                    if (node == null) throw Failures.unavailable("no node can be reached");
+                    boolean hasAlternatives = nodes.size() > 1 && left.compareTo(timeout.dividedBy(2)) > 0;
+                    return Unary.call(route, node, method, request, hasAlternatives ? timeout.dividedBy(2) : left);
+                }));
+            } catch (UnavailableException e) {
+                long pauseNanos = Math.max(e.retryAfter().toNanos(), LEAST_PAUSE_NANOS);
+                if (!route.triesAgain() || deadlineNanos - System.nanoTime() <= pauseNanos) throw e;
+                LockSupport.parkNanos(pauseNanos);
+            }
+        }
     }
 
     private CompletableFuture<Answering> firstToAnswer(List<Node> nodes) {

@@ -33,6 +33,11 @@ final class AppendCall extends Call<List<AppendResult>> {
         settled = new AppendResult[request.members().size()];
     }
 
+    AppendCall(String abandoned, long deadlineNanos) {
+        super(Kind.APPEND, RequestCodec.abandon(abandoned), deadlineNanos);
+        settled = new AppendResult[1];
+    }
+
     /** Checked here as well as in the node, since one oversized message would end the stream for every call on it. */
     private static byte[] encode(Group request) {
         if (request.members().size() == 1 && request.shared().clauses().isEmpty()) {

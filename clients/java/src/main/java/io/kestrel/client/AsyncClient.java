@@ -47,6 +47,11 @@ public final class AsyncClient {
         return route.loop.eventLoop.inEventLoop() ? answers : Backstop.limitAppend(answers, group, timeout);
     }
 
+    /** This future never fails. */
+    public CompletableFuture<AppendResult> abandon(String key) {
+        return route.abandon(key, deadlineNanos());
+    }
+
     /** This future fails only if the decision's own rule throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
         if (route.refusesNewCalls())

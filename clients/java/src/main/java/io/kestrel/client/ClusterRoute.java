@@ -242,7 +242,13 @@ final class ClusterRoute extends Route {
     }
 
     @Override
-    boolean resumesFeeds() {
+    @Nullable
+    Node nodeForAppends() {
+        return members.forAppends();
+    }
+
+    @Override
+    boolean triesAgain() {
         return true;
     }
 

@@ -185,7 +185,7 @@ final class Feed<T> {
         long nowNanos = System.nanoTime();
         if (failuresInARow++ == 0) failingSinceNanos = nowNanos;
         boolean outOfTime = giveUpAfter != null && nowNanos - failingSinceNanos > giveUpAfter.toNanos();
-        if (why instanceof InvalidRequestException || outOfTime || !route.resumesFeeds()) {
+        if (why instanceof InvalidRequestException || outOfTime || !route.triesAgain()) {
             end(why);
             return;
         }

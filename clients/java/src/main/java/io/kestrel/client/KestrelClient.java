@@ -61,7 +61,15 @@ public final class KestrelClient implements AutoCloseable {
         return Loop.await(async.append(group));
     }
 
-    /** Reads what the decision needs, runs its rule, and appends on the condition that nothing relevant has changed. */
+    /**
+     * Cancels an append whose answer was Unknown. Declined means that nothing has committed with this key, and that nothing
+     * ever will. Committed means that it is too late.
+     */
+    public AppendResult abandon(String key) {
+        return Loop.await(async.abandon(key));
+    }
+
+    /** Reads what the decision needs, runs its logic, and appends on the condition that nothing relevant has changed. */
     public <R> Outcome<R> decide(Decision<R> decision) {
         return Loop.await(async.decide(decision));
     }
@@ -80,7 +88,7 @@ public final class KestrelClient implements AutoCloseable {
         return Backstop.awaitRead(async.count(query), timeout);
     }
 
-    /** Whether, and where, an append with this key has committed. */
+    /** Whether, and where, an append with this key has committed, or why the key is closed. */
     public KeyLookup lookUp(String key) {
         return Backstop.awaitRead(async.lookUp(key), timeout);
     }

@@ -51,6 +51,10 @@ public final class NodeHandle implements AutoCloseable {
         return Backstop.limitAppend(route.append(group, deadlineNanos(timeout)), group, timeout);
     }
 
+    public CompletableFuture<AppendResult> abandon(String key, Duration timeout) {
+        return route.abandon(key, deadlineNanos(timeout));
+    }
+
     /** The node's one answer, which it may cut short for its size. */
     public CompletableFuture<ReadResult> read(Read read, Duration timeout) {
         return route.read(read, deadlineNanos(timeout));

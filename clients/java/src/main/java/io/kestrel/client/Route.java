@@ -77,7 +77,10 @@ abstract class Route {
     /** A node for a scan or a subscription, or null if none is worth trying now. */
     abstract @Nullable Node nodeForFeed();
 
-    abstract boolean resumesFeeds();
+    /** The leader, if it is known and well. */
+    abstract @Nullable Node nodeForAppends();
+
+    abstract boolean triesAgain();
 
     @Nullable
     UUID history() {
@@ -117,6 +120,10 @@ abstract class Route {
             if (group.members().isEmpty()) return CompletableFuture.failedFuture(invalid);
             return CompletableFuture.completedFuture(group.answerAll(invalid.answer()));
         }
+    }
+
+    final CompletableFuture<AppendResult> abandon(String key, long deadlineNanos) {
+        return submit(new AppendCall(key, deadlineNanos)).thenApply(answers -> answers.get(0));
     }
 
     final CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {

@@ -37,7 +37,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         if (selection.mode() == Selection.Mode.COUNT)
             throw new IllegalArgumentException("a count is read, not scanned");
         Source source = new Source(route, selection, route.notGoingBack(consistency));
-        feed = new Feed<>(route, source, route.resumesFeeds() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS, timeout);
+        feed = new Feed<>(route, source, route.triesAgain() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS, timeout);
         page = Loop.await(feed.take()).orElseThrow();
         head = Objects.requireNonNull(source.head);
     }

@@ -35,7 +35,12 @@ final class SingleRoute extends Route {
     }
 
     @Override
-    boolean resumesFeeds() {
+    Node nodeForAppends() {
+        return node;
+    }
+
+    @Override
+    boolean triesAgain() {
         return false;
     }
 

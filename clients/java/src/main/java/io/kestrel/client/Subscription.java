@@ -35,7 +35,7 @@ public final class Subscription implements AutoCloseable {
         feed = new Feed<>(
                 route,
                 new Source(route, query, after),
-                route.resumesFeeds() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS,
+                route.triesAgain() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS,
                 null);
     }
 

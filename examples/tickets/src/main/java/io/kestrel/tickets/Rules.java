@@ -1,5 +1,11 @@
 package io.kestrel.tickets;
 
+import io.kestrel.client.Admin;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Rule;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The two rules that have a number. The third is that a seat has one holder at a time.
  *
@@ -7,4 +13,35 @@ package io.kestrel.tickets;
  */
 public record Rules(int ticketsPerFan, long usesPerPromo) {
     public static final Rules STANDARD = new Rules(6, 10_000);
+
+    private static final String SEAT_RULE = "one-holder-a-seat";
+    private static final String FAN_RULE = "tickets-a-fan";
+    private static final String PROMO_RULE = "uses-a-code";
+
+    public List<Rule> forTheStore() {
+        return List.of(
+                rule(SEAT_RULE, TicketEvents.SEAT, 1),
+                rule(FAN_RULE, TicketEvents.FAN, ticketsPerFan),
+                rule(PROMO_RULE, TicketEvents.PROMO, usesPerPromo));
+    }
+
+    /** From then on no client can break them, whatever it sends. {@link Checks#RULES} relies on this. */
+    public void setIn(Admin admin) {
+        forTheStore().forEach(admin::setRule);
+    }
+
+    /** Null if the store declined it by a rule that is not one of these. */
+    static @Nullable Refusal refusal(AppendResult.Declined declined) {
+        if (!(declined.reason() instanceof AppendResult.BrokenRule broken)) return Refusal.ORDER_CLOSED;
+        return switch (broken.rule()) {
+            case SEAT_RULE -> Refusal.SEAT_TAKEN;
+            case FAN_RULE -> Refusal.FAN_LIMIT;
+            case PROMO_RULE -> Refusal.PROMO_USED_UP;
+            default -> null;
+        };
+    }
+
+    private static Rule rule(String name, String tagPrefix, long atMost) {
+        return new Rule(name, tagPrefix, true, TicketEvents.TAKING, TicketEvents.RETURNING, atMost);
+    }
 }

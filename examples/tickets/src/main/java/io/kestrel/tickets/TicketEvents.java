@@ -23,8 +23,8 @@ public final class TicketEvents {
     static final String SHOW = "show:";
     static final String PROMO = "promo:";
 
-    private static final List<String> TAKING = List.of(HELD, SOLD);
-    private static final List<String> RETURNING = List.of(RELEASED, REFUNDED);
+    static final List<String> TAKING = List.of(HELD, SOLD);
+    static final List<String> RETURNING = List.of(RELEASED, REFUNDED);
 
     private TicketEvents() {}
 

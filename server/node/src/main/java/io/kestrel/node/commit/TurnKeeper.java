@@ -21,7 +21,7 @@ import io.kestrel.sequencer.turns.Loss;
 import io.kestrel.sequencer.turns.Sender;
 import io.kestrel.sequencer.turns.Turns;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -54,7 +54,7 @@ final class TurnKeeper implements AutoCloseable {
     private final ConflictRates rates = new ConflictRates(System.nanoTime());
     private final Consumer<Set<Integer>> announceQueued;
     private final Loop loop;
-    private final Map<PendingAppend, Attempt> attempts = new IdentityHashMap<>();
+    private final Map<PendingAppend, Attempt> attempts = new HashMap<>();
     private long tickedNanos = System.nanoTime();
 
     /** The end of the latest append that won a turn. */

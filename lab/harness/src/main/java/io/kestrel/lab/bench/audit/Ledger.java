@@ -79,6 +79,7 @@ public final class Ledger {
         claim(
                 switch (answer.reason()) {
                     case SEAT_TAKEN -> new Claim(position, tagsOf(events, "seat:"), 0);
+                    case ORDER_CLOSED -> throw new IllegalStateException("an order with no key was found closed");
                     case FAN_LIMIT ->
                         new Claim(
                                 position, tagsOf(events.subList(0, 1), "fan:"), rules.ticketsPerFan() - events.size());
