@@ -10,9 +10,11 @@ import org.axonframework.eventsourcing.eventstore.StorageEngineTestSuite;
 import org.axonframework.messaging.core.unitofwork.ProcessingContext;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
 
 /** Axon's own tests of a storage engine, none of them changed or left out. */
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 class AxonSuiteTest extends StorageEngineTestSuite<KestrelEventStorageEngine> {
     private ThreeNodes nodes;
 

@@ -48,6 +48,7 @@ import reactor.core.publisher.Flux;
 
 /** What Axon's suite leaves open. */
 @SuppressWarnings("NullAway.Init")
+@org.junit.jupiter.api.Tag("slow")
 class EngineTest {
     private static ThreeNodes nodes;
 

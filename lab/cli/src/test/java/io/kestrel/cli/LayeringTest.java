@@ -3,8 +3,17 @@ package io.kestrel.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.GeneratedFile;
+import com.google.protobuf.MessageOrBuilder;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -18,10 +27,11 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Each module keeps to its room. */
+/** The rules for what may depend on what, and for names. */
 class LayeringTest {
     private static final List<String> MODULES = List.of(
             "model",
@@ -53,6 +63,27 @@ class LayeringTest {
                             packages(MODULES.subList(i + 1, MODULES.size()).toArray(String[]::new)))
                     .check(KESTREL);
         }
+    }
+
+    @Test
+    void noPackagesDependOnEachOtherInACircle() {
+        slices().matching("io.kestrel.(**)").should().beFreeOfCycles().check(KESTREL);
+    }
+
+    /** So that a name in a log line, a stack trace or a conversation means one thing. */
+    @Test
+    void noTwoClassesOfTheServerShareASimpleName() {
+        Map<String, List<String>> byName = KESTREL
+                .that(resideInAnyPackage(packages(
+                        "model", "protocol", "sequencer", "log", "index", "consensus", "node", "gateway", "cli")))
+                .stream()
+                .filter(JavaClass::isTopLevelClass)
+                .filter(type -> !type.getSimpleName().equals("package-info"))
+                .filter(type ->
+                        !type.isAssignableTo(MessageOrBuilder.class) && !type.isAssignableTo(GeneratedFile.class))
+                .collect(groupingBy(JavaClass::getSimpleName, mapping(JavaClass::getName, toList())));
+
+        assertThat(byName.values().stream().filter(names -> names.size() > 1)).isEmpty();
     }
 
     @Test

@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
 
         A checkout of the sources also has demo, bench, torture and:
           test     Check formatting, static analysis and layering, and run every test.
+                   With --quick, run only those that take seconds.
           dist     Make dist/ and a release archive, which need only Java.
           jdk      Print the JDK that the launcher has chosen.
 

@@ -8,9 +8,11 @@ import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class FailoverTest {
     /** Longer than any test waits, so that a test which passes with it did not pass by a timer. */
     private static final Duration NEVER = Duration.ofMinutes(20);

@@ -7,12 +7,14 @@ import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In plain Raft, the first three of these lose an acknowledged event. */
+@Tag("slow")
 class RejoinTest {
     @TempDir
     Path directory;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Really fills a disk, since RocksDB's own writes cannot be intercepted from Java. A second process mounts a small one in
  * a namespace of its own, which needs no root. Where the system does not allow that, the test is skipped.
  */
+@Tag("slow")
 class FullDiskTest {
     private static final long MAX_DISK_BYTES = 256 << 20;
 

@@ -11,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replay a failure with {@code -Dkestrel.seed=N}; run more with {@code -Dkestrel.seeds=N}. */
+@Tag("slow")
 class HandOverSimulationTest {
     private static final int LONG_RUN_STEPS = 400;
 

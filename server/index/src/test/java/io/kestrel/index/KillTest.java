@@ -10,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kills a real process while it flushes and compacts as fast as it can. */
+@Tag("slow")
 class KillTest {
     private static final long SEED = 7;
     private static final int KILLS = 4;

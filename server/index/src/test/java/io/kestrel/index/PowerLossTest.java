@@ -22,10 +22,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** RocksDB's syncs cannot be seen from Java, so these tests leave its folder as a power loss could, and worse. */
+@Tag("slow")
 class PowerLossTest {
     private static final IndexOptions OPTIONS = IndexOptions.TINY.withFlushAge(Duration.ofDays(1));
     private static final int SECTOR_BYTES = 512;

@@ -1,6 +1,6 @@
 package io.kestrel.node;
 
-import io.kestrel.log.PrivateFolder;
+import io.kestrel.log.io.PrivateFolder;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

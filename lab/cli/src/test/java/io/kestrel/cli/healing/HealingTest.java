@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Real processes with real files. Whenever a node answers a read at all, the answer must be the right one. */
 @Execution(ExecutionMode.CONCURRENT)
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 class HealingTest {
     private static final int SALES = 80;
     private static final Duration PATIENCE = Duration.ofMinutes(2);

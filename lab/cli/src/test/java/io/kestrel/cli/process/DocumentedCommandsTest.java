@@ -40,6 +40,12 @@ class DocumentedCommandsTest {
                 .forEach(DocumentedCommandsTest::requireKnown);
     }
 
+    @ParameterizedTest
+    @MethodSource("guides")
+    void everyLinkLeadsSomewhere(Guide guide) {
+        assertThat(Links.brokenIn(Guide.ROOT.resolve(guide.toString()))).isEmpty();
+    }
+
     private static void requireKnown(String command) {
         List<String> words = List.of(command.split(" "));
         if (OF_THE_LAUNCHER.contains(words.get(1))) return;

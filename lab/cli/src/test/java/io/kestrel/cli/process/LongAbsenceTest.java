@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
-import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.segment.LogOptions;

@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** A scenario with node processes of its own. When it fails, it shows what each node was doing. */
 @Execution(ExecutionMode.CONCURRENT)
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 abstract class RealProcessTest {
     /** For what must happen. Nothing waits this long unless the test is about to fail. */
     static final Duration PATIENCE = Duration.ofMinutes(2);

@@ -44,12 +44,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client and the ticket example against three real nodes. Each test has shows, fans and codes of its own. */
+@Tag("slow")
 class TicketsOnAClusterTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
     private static final int USES = 200;

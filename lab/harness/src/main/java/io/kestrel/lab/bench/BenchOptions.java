@@ -2,7 +2,7 @@ package io.kestrel.lab.bench;
 
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.client.Credentials;
-import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

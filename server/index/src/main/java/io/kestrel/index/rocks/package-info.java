@@ -1,2 +1,2 @@
-/** Everything that knows RocksDB. The rest of the index sees only {@link io.kestrel.index.rocks.IndexStore}. */
+/** RocksDB: its settings, its files and their checks, behind {@link io.kestrel.index.rocks.IndexStore}. */
 package io.kestrel.index.rocks;

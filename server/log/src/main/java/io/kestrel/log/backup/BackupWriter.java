@@ -1,9 +1,9 @@
 package io.kestrel.log.backup;
 
-import io.kestrel.log.PrivateFolder;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PrivateFolder;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

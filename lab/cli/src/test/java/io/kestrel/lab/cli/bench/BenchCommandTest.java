@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each scenario at a tiny scale, on real processes. What it measures is not judged here, only that it does. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class BenchCommandTest {
     @TempDir
     Path folder;

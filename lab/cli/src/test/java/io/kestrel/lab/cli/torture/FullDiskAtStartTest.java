@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class FullDiskAtStartTest {
     @Test
     void aNodeWithNoRoomForItsFirstFilesWaitsAndThenJoins(@TempDir Path dir) throws IOException {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated("it holds answers to their deadlines, which other tests' nodes would make a matter of luck")
+@Tag("slow")
 class ShortTortureTest {
     /** Each run has a new seed. A failure names it, and leaves its evidence in target/torture. */
     @Test

@@ -1,7 +1,7 @@
 package io.kestrel.lab.bench.fleet;
 
 import io.kestrel.cli.local.JvmFlags;
-import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

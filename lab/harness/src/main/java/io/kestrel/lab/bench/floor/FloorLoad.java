@@ -2,11 +2,11 @@ package io.kestrel.lab.bench.floor;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.lab.bench.load.Mix;
-import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.bench.load.Payloads;
 import io.kestrel.lab.bench.measure.RecentWaits;
 import io.kestrel.lab.bench.measure.Waits;
 import io.kestrel.lab.bench.measure.WarmUp;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;

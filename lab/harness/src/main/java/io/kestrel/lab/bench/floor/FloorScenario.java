@@ -5,7 +5,7 @@ import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
 import io.kestrel.lab.bench.load.Mix;
-import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.time.Duration;
 
 /** {@code bench floor}. */

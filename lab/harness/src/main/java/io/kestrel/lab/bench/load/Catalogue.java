@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.load;
 
 import io.kestrel.lab.bench.measure.Zipf;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -11,6 +11,7 @@ import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.WarmUp;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.model.Position;
 import io.kestrel.tickets.TicketEvents;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.WarmUp;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.tickets.Rules;
 import java.time.Duration;
 import java.util.ArrayList;

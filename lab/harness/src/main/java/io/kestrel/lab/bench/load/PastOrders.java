@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.model.Event;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.TicketEvents;

@@ -7,6 +7,7 @@ import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.audit.Witness;
 import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;

@@ -1,7 +1,7 @@
 package io.kestrel.lab.bench.scale;
 
 import io.kestrel.lab.bench.BenchOptions;
-import io.kestrel.lab.bench.load.OnSalePlan;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.time.Duration;
 import java.util.OptionalLong;
 

@@ -1,10 +1,10 @@
 package io.kestrel.lab.bench.spread;
 
-import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.bench.load.Payloads;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

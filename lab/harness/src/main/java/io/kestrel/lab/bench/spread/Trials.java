@@ -1,13 +1,13 @@
 package io.kestrel.lab.bench.spread;
 
 import io.kestrel.lab.bench.Run;
-import io.kestrel.lab.bench.load.OnSalePlan;
 import io.kestrel.lab.bench.load.Payloads;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.lab.bench.measure.Zipf;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.report.Numbers;
 import java.time.Duration;
 import java.util.Collections;

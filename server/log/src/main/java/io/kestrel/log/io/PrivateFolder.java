@@ -1,6 +1,5 @@
-package io.kestrel.log;
+package io.kestrel.log.io;
 
-import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.kestrel.lab.bench.load;
+package io.kestrel.lab.bench.plan;
 
 import io.kestrel.tickets.Rules;
 import java.time.Duration;

@@ -1,0 +1,119 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.RunningNodes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Makes the archive with the real launcher and Maven, from a copy of the sources, and uses it as an operator would. */
+class ReleaseTest extends RealProcessTest {
+    private static final List<String> SOURCES = List.of(
+            "kestrel",
+            "pom.xml",
+            ".mvn",
+            "api",
+            "server",
+            "clients",
+            "integrations",
+            "examples",
+            "lab",
+            "docs",
+            "deploy",
+            "CHANGELOG.md");
+    private static final Duration FOR_A_BUILD = Duration.ofMinutes(12);
+
+    @AfterEach
+    void leaveNothingRunning() {
+        ClusterFile.readFrom(dir.resolve("data"))
+                .ifPresent(file -> new RunningNodes(file).list().forEach(ProcessHandle::destroyForcibly));
+    }
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void aReleaseHoldsOnlyTheProductAndRunsACluster() throws IOException {
+        Path release = makeAndUnpack();
+
+        assertThat(classesIn(release))
+                .contains("io/kestrel/cli/Main.class")
+                .filteredOn(name -> name.matches("(io/kestrel/(lab|disks|tickets)|org/postgresql)/.*"))
+                .isEmpty();
+        assertThat(release.resolve("api/kestrel/v1/store.proto")).isNotEmptyFile();
+        assertThat(release.resolve("api/kestrel/v1/admin.proto")).isNotEmptyFile();
+        assertThat(release.resolve("api/openapi.yaml")).isNotEmptyFile();
+        assertThat(Links.brokenUnder(release)).isEmpty();
+
+        String kestrel = release.resolve("kestrel").toString();
+        run(kestrel, "up", "--detach", "--secure", "--base-port", "0").succeeded();
+        run(kestrel, "append", "SeatSold", "--tag", "seat:A1").succeeded();
+        assertThat(run(kestrel, "read", "--tag", "seat:A1").succeeded().out()).contains("SeatSold");
+        assertThat(run(kestrel, "down").succeeded().out()).contains("3 nodes");
+        assertThat(run(kestrel, "bench").endedWith(1).err()).contains("needs a checkout");
+    }
+
+    private Path makeAndUnpack() throws IOException {
+        Path checkout = Files.createDirectory(dir.resolve("checkout"));
+        for (String name : SOURCES) copy(Guide.ROOT.resolve(name), checkout.resolve(name));
+        run(checkout.resolve("kestrel").toString(), "dist").succeeded();
+        assertThat(run(checkout.resolve("kestrel").toString(), "bench", "--help")
+                        .succeeded()
+                        .out())
+                .as("the checkout keeps the lab's commands")
+                .contains("onsale");
+        run("sh", "-c", "tar -xzf checkout/target/kestrel-*.tar.gz && rm -r checkout")
+                .succeeded();
+        return dir.resolve("kestrel");
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        if (!Files.isDirectory(from)) {
+            Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
+        } else if (!from.endsWith("target") && !from.endsWith("node_modules")) {
+            Files.createDirectory(to);
+            for (Path child : list(from)) copy(child, to.resolve(child.getFileName()));
+        }
+    }
+
+    private static List<String> classesIn(Path release) throws IOException {
+        Stream.Builder<String> names = Stream.builder();
+        for (Path file : list(release.resolve("lib"))) {
+            try (var jar = new JarFile(file.toFile())) {
+                jar.stream().map(JarEntry::getName).forEach(names);
+            }
+        }
+        return names.build().toList();
+    }
+
+    private static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.toList();
+        }
+    }
+
+    private CommandRun run(String... command) throws IOException {
+        Path out = dir.resolve("out");
+        Path err = dir.resolve("err");
+        var builder = new ProcessBuilder(command)
+                .directory(dir.toFile())
+                .redirectOutput(out.toFile())
+                .redirectError(err.toFile());
+        builder.environment().keySet().removeIf(name -> name.startsWith("KESTREL_"));
+        builder.environment().put("KESTREL_JAVA_HOME", System.getProperty("java.home"));
+        Process process = builder.start();
+        closedAfterwards(process::destroyForcibly);
+        assertThat(process.onExit()).as(String.join(" ", command)).succeedsWithin(FOR_A_BUILD);
+        return new CommandRun(process.exitValue(), Guide.read(out), Guide.read(err));
+    }
+}
