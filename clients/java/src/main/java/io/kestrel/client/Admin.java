@@ -126,7 +126,7 @@ public final class Admin {
         vouch(false);
     }
 
-    /** A last resort: vouches even for a node that knows it has lost data. Acknowledged events can be lost for good. */
+    /** A last resort: gives up whatever the running voters lack, for good. They go on under a new history id. */
     public void vouchAcceptingLoss() {
         vouch(true);
     }

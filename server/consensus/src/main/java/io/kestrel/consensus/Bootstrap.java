@@ -17,6 +17,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.InvalidRequestException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,14 +103,23 @@ final class Bootstrap {
     }
 
     /** The history that an empty node should take up, given what it has heard, or null if that is not yet clear. */
-    static @Nullable PeerStatus chooseHistory(Collection<PeerStatus> reports) {
+    static @Nullable PeerStatus chooseHistory(String self, Collection<PeerStatus> reports) {
         List<PeerStatus> founded =
                 reports.stream().filter(report -> report.history() != null).toList();
         if (founded.stream().map(PeerStatus::history).distinct().count() == 1) return founded.getFirst();
         return founded.stream()
                 .filter(report -> !report.leader().isEmpty())
-                .findFirst()
+                .max(Comparator.comparing(report -> report.voters().contains(self)))
                 .orElse(null);
+    }
+
+    /**
+     * How long an empty node waits for a second opinion before it takes up a history. The first to answer could be on a
+     * foreign disk. One that has never heard of this node could be another cluster, on machines that this one has left.
+     */
+    Duration patienceWith(PeerStatus chosen, boolean hasCalled) {
+        if (isPledgedTo(chosen)) return Duration.ZERO;
+        return hasCalled || chosen.voters().contains(context.id()) ? Duration.ofMillis(100) : Duration.ofSeconds(2);
     }
 
     boolean isPledgedTo(PeerStatus report) {

@@ -1,6 +1,8 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.SegmentLog;
@@ -42,7 +44,18 @@ public interface Consensus extends AutoCloseable {
 
     /** Like the other, and also asks the voters that are running which history they hold. It may wait a moment for them. */
     static void checkFolder(ConsensusOptions options, PeerNetwork network) {
-        ForeignHistory.checkAtStart(options, network);
+        HistoryFence.checkAtStart(options.directory(), options.voters(), network);
+    }
+
+    /**
+     * For a voter that is closed. Blocks, and may be repeated.
+     *
+     * @return whether the caller is to {@link #vouch} for the voter once it has opened it again
+     */
+    static boolean changeHistory(HistoryChange change, ConsensusOptions options, SegmentLog log, PeerNetwork network) {
+        DataFolder folder = DataFolder.inspect(
+                options.directory(), network.cluster(), network.self().id());
+        return change.applyTo(folder, log) && change.trusted();
     }
 
     /** Entries through this index are committed, are on this disk, and are not given to the listener again. */
@@ -84,6 +97,11 @@ public interface Consensus extends AutoCloseable {
     /** How many entries this node knows to be committed, and has yet to apply. */
     default long entriesBehind() {
         return 0;
+    }
+
+    /** Whether nothing can have been committed that this disk lacks: it has lost nothing, and is one of two voters. */
+    default boolean holdsEveryCommit() {
+        return false;
     }
 
     NodeStatus.Role role();
@@ -139,7 +157,10 @@ public interface Consensus extends AutoCloseable {
 
     /**
      * The operator's word that this node's disk holds everything it ever acknowledged. A node that knows better refuses,
-     * and says what is at stake, unless {@code acceptLoss}.
+     * and says what is at stake.
+     *
+     * @param acceptLoss gives up whatever the voters that are running lack. Once a majority is trusted or has been told
+     *     this, they go on in a new history.
      */
     CompletableFuture<Void> vouch(boolean acceptLoss);
 

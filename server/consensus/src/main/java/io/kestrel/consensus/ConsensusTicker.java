@@ -177,8 +177,6 @@ final class ConsensusTicker implements RaftHost {
         if (context.clock().nanos() >= nextConnectNanos) {
             nextConnectNanos = context.clock().nanos() + CONNECT_INTERVAL_NANOS;
             driver.transport().keepConnected(running.recentVoters().all());
-            // Also while it has a leader: a foreign disk from a cluster of one is its own.
-            ForeignHistory.check(context.options(), context.network(), Objects.requireNonNull(folder.history()));
         }
         running.reviewHeldReplies();
         checkpointer.tick(running);

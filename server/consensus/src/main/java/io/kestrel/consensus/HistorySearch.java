@@ -2,13 +2,10 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.PeerStatus;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** An empty node's search for the cluster's history. For the ticker's thread, once a tick. */
 final class HistorySearch {
-    private static final long SECOND_OPINION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     private final VoterContext context;
     private final CoreDriver driver;
     private long noHistoryHeardNanos;
@@ -19,8 +16,10 @@ final class HistorySearch {
     }
 
     void tick(Bootstrap bootstrap, BackgroundTask files) {
+        PeerStatus caller = driver.lastCaller();
         PeerStatus chosen = Bootstrap.chooseHistory(
-                Stream.concat(driver.peers().values().stream(), Stream.ofNullable(driver.lastCaller()))
+                context.id(),
+                Stream.concat(Stream.ofNullable(caller), driver.peers().values().stream())
                         .toList());
         long now = context.clock().nanos();
         if (chosen == null) {
@@ -28,8 +27,8 @@ final class HistorySearch {
             return;
         }
         if (bootstrap.isRestored() && !bootstrap.isPledgedTo(chosen)) return;
-        // The first to answer could be on a foreign disk, so the others get a moment to disagree.
-        if (bootstrap.isPledgedTo(chosen) || now - noHistoryHeardNanos > SECOND_OPINION_NANOS) {
+        if (now - noHistoryHeardNanos
+                >= bootstrap.patienceWith(chosen, chosen.equals(caller)).toNanos()) {
             files.start(() -> bootstrap.takeUp(Objects.requireNonNull(chosen.history()), chosen.founders()));
         }
     }

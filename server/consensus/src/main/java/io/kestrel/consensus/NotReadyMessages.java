@@ -32,7 +32,7 @@ final class NotReadyMessages {
     static String restored(Collection<String> voters, String self, Map<String, PeerStatus> peers) {
         if (peers.values().stream().anyMatch(peer -> peer.history() != null)) {
             return "this node holds a restored backup, which never joins a cluster that exists. "
-                    + "Restore on every voter to found a new one, or empty this folder to catch up with the others.";
+                    + "Restore on every voter to found a new one, or move this folder elsewhere and start again to catch up with the others.";
         }
         return "this node holds a restored backup. " + unreachable(voters, self, peers)
                 + "When every voter is running on the same backup, run `kestrel init --connect NODE`.";
@@ -90,7 +90,7 @@ final class NotReadyMessages {
                 .toList();
         return ("%s is known to have lost data, and its log now ends at position %d (entry %d). %s"
                         + "If you vouch for it, every acknowledged event after position %d can be lost for good, and its position "
-                        + "given to another. Nothing was changed. Bring back the other voters or the disk, or restore a backup. "
+                        + "given to another, in a new history. Nothing was changed. Bring back the other voters or the disk, or restore a backup. "
                         + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
                 .formatted(
                         own.id(),

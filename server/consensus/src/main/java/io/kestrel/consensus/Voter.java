@@ -6,6 +6,9 @@ import io.kestrel.consensus.core.MembershipChange.Kind;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.history.HistoryFence;
+import io.kestrel.consensus.history.HistoryMonitor;
+import io.kestrel.consensus.history.HistoryStatus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.raft.AgreedFormat;
@@ -13,6 +16,7 @@ import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
@@ -42,7 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Puts the parts of a voter together, and answers for them. */
-final class Voter implements Consensus {
+final class Voter implements Consensus, HistoryMonitor.Subject {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
     private final VoterContext context;
@@ -50,6 +54,7 @@ final class Voter implements Consensus {
     private final SegmentLog log;
     private final ConsensusTicker ticker;
     private final NotReadyReason notReadyReason;
+    private final HistoryMonitor historyMonitor;
     private final AtomicBoolean retired = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -79,6 +84,8 @@ final class Voter implements Consensus {
                 newPool(id));
         ticker = new ConsensusTicker(context, folder, log, onFatal);
         notReadyReason = new NotReadyReason(this, context, ticker);
+        var fence = new HistoryFence(options.directory(), options.voters(), folder, network, context.addresses());
+        historyMonitor = new HistoryMonitor(this, fence, network, context.pool());
         this.log = log;
         log.witnessEveryWriteWhile(ticker::toleratesNoRollback);
     }
@@ -102,6 +109,7 @@ final class Voter implements Consensus {
     @Override
     public void start(CommitListener listener) {
         ticker.start(listener);
+        historyMonitor.start(listener::onHistoryChange, ticker::onFatal);
         Thread.ofVirtual().name(context.id() + "-waiting").start(notReadyReason::logThoseThatLast);
     }
 
@@ -205,7 +213,8 @@ final class Voter implements Consensus {
     }
 
     /** Until the log says who votes, the command line does. */
-    Voters voters() {
+    @Override
+    public Voters voters() {
         Raft raft = ticker.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
@@ -228,7 +237,37 @@ final class Voter implements Consensus {
     }
 
     @Override
+    public @Nullable HistoryStatus historyStatus(boolean acceptsLoss) {
+        if (!(history() instanceof UUID history)) return null;
+        long lastIndex = log.lastIndex();
+        return new HistoryStatus(
+                context.id(),
+                history,
+                folder.lineage(),
+                context.self().incarnation(),
+                new LogPoint(lastIndex, log.termAt(lastIndex)),
+                acceptsLoss,
+                hasLeader(),
+                isVoter());
+    }
+
+    @Override
+    public boolean hasLeader() {
+        return leader() != null;
+    }
+
+    @Override
+    public boolean holdsEveryCommit() {
+        Voters voters = voters();
+        return isVoter()
+                && !voters.isChanging()
+                && voters.current().size() == 2
+                && context.self().standing() != Standing.LOST_DATA;
+    }
+
+    @Override
     public @Nullable String waitingFor() {
+        if (!hasLeader() && historyMonitor.waitingFor() instanceof String reason) return reason;
         return notReadyReason.describe();
     }
 
@@ -298,7 +337,8 @@ final class Voter implements Consensus {
             return CompletableFuture.failedFuture(InvalidRequestException.malformed(
                     "node", context.id() + " is empty and has met no cluster, so there is nothing to vouch for"));
         }
-        if (context.self().standing() == Standing.LOST_DATA && !acceptLoss) {
+        if (acceptLoss) return acceptLoss();
+        if (context.self().standing() == Standing.LOST_DATA) {
             String risk = NotReadyMessages.riskOfVouching(
                     ticker.driver().status(),
                     log.head().position(),
@@ -311,6 +351,20 @@ final class Voter implements Consensus {
                 context.id(),
                 context.self().standing());
         context.self().raiseTo(Standing.VOUCHED);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Its standing stays as it is: in this history, its word must never count for more than its disk holds. */
+    private CompletableFuture<Void> acceptLoss() {
+        if (leader() instanceof Member leader) {
+            return CompletableFuture.failedFuture(InvalidRequestException.malformed(
+                    "acceptLoss",
+                    "%s leads the cluster, so there is no loss to accept: %s catches up by itself. Nothing was changed."
+                            .formatted(leader.id(), context.id())));
+        }
+        LOG.warn(
+                "An operator accepts the loss of whatever {} and the voters that it reaches do not hold", context.id());
+        historyMonitor.acceptLoss();
         return CompletableFuture.completedFuture(null);
     }
 
@@ -334,6 +388,7 @@ final class Voter implements Consensus {
     @Override
     public void close() {
         if (!closed.compareAndSet(false, true)) return;
+        historyMonitor.stop();
         retire();
         ticker.stop();
     }

@@ -81,6 +81,7 @@ class RejoinTest {
             }
             cluster.assertNobodyIsConfirmed(cluster.nodes);
             Eventually.result(wiped.getFirst().consensus().vouch(true));
+            List.of(survivor, wiped.getFirst(), wiped.getLast()).forEach(TestNode::changeHistory);
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a");
         }

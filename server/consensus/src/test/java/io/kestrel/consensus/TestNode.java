@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Versions;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -34,6 +36,7 @@ final class TestNode {
         final List<Long> indexes = Collections.synchronizedList(new ArrayList<>());
         volatile ChainHead head;
         volatile long leaderTerm;
+        final CompletableFuture<HistoryChange> historyChange = new CompletableFuture<>();
 
         Applied(ChainHead head) {
             this.head = head;
@@ -71,6 +74,11 @@ final class TestNode {
         public boolean hasAppendsWaiting() {
             return sequencerIsStuck;
         }
+
+        @Override
+        public void onHistoryChange(HistoryChange change) {
+            historyChange.complete(change);
+        }
     }
 
     final String id;
@@ -94,6 +102,17 @@ final class TestNode {
     }
 
     TestNode start() {
+        return start(null);
+    }
+
+    /** Waits until this node asks to be restarted into a new history, and does that, as a node would. */
+    void changeHistory() {
+        HistoryChange change = Eventually.result(applied().historyChange);
+        stop();
+        start(change);
+    }
+
+    private TestNode start(@Nullable HistoryChange change) {
         Member self = new Member(id, address, id + ":grpc", id + ":http", true);
         Path folder = disk.apply(directory);
         Consensus.checkFolder(folder, clusterName, id);
@@ -103,7 +122,9 @@ final class TestNode {
         SegmentLog log = null;
         try {
             log = SegmentLog.open(folder.resolve("log"), logOptions);
+            boolean trusted = change != null && Consensus.changeHistory(change, cluster.options(folder), log, network);
             Consensus consensus = Consensus.open(tuning.apply(cluster.options(folder)), log, network, fatal::add);
+            if (trusted) consensus.vouch(false);
             Applied applied = new Applied(log.chainAt(consensus.bootIndex()));
             process = new Running(log, network, consensus, applied);
             consensus.start(applied);

@@ -1,15 +1,18 @@
 package io.kestrel.node;
 
+import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.ClockSkewMonitor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each committed batch into the applied log, and tells those who wait for it. The same on every node. */
-record Applier(LocalState state, Appends appends, ReplicaTree tree, ClockSkewMonitor clockSkew)
+record Applier(
+        LocalState state, Appends appends, ReplicaTree tree, ClockSkewMonitor clockSkew, Consumer<Restart> restart)
         implements CommitListener {
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
@@ -47,5 +50,10 @@ record Applier(LocalState state, Appends appends, ReplicaTree tree, ClockSkewMon
     @Override
     public long sequencingProgress() {
         return appends.sequencingRounds();
+    }
+
+    @Override
+    public void onHistoryChange(HistoryChange change) {
+        restart.accept(new Restart.NewHistory(change));
     }
 }

@@ -31,11 +31,9 @@ final class FolderLock implements AutoCloseable {
                     StandardOpenOption.CREATE,
                     StandardOpenOption.READ,
                     StandardOpenOption.WRITE);
-            if (!tryLock(file)) {
+            if (!tryLock(file, false)) {
                 try (file) {
-                    throw new StartupException(
-                            "The data folder %s is in use by another node (process %s). Stop that one, or give this node a folder of its own."
-                                    .formatted(folder, owner(file)));
+                    throw inUse(folder, file);
                 }
             }
             recordOwner(file);
@@ -48,9 +46,24 @@ final class FolderLock implements AutoCloseable {
         }
     }
 
-    private static boolean tryLock(FileChannel file) throws IOException {
+    /** Only reads. A folder that cannot be read is left for {@link #acquire} to explain. */
+    static void requireFree(Path folder) {
+        try (FileChannel file = FileChannel.open(folder.resolve("lock"), StandardOpenOption.READ)) {
+            if (!tryLock(file, true)) throw inUse(folder, file);
+        } catch (IOException missingOrUnreadable) {
+            LOG.debug("No lock could be looked at in {}", folder, missingOrUnreadable);
+        }
+    }
+
+    private static StartupException inUse(Path folder, FileChannel file) throws IOException {
+        return new StartupException(
+                "The data folder %s is in use by another node (process %s). Stop that one, or give this node a folder of its own."
+                        .formatted(folder, owner(file)));
+    }
+
+    private static boolean tryLock(FileChannel file, boolean shared) throws IOException {
         try {
-            return file.tryLock() != null;
+            return file.tryLock(0, Long.MAX_VALUE, shared) != null;
         } catch (OverlappingFileLockException _) {
             return false;
         }

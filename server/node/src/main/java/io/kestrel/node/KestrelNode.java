@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * One running node. It holds the data folder, and runs an {@link NodeRuntime} on it. Raft cannot take back what it has
- * applied, so when healing must set part of the log aside, the node replaces its assembly with a fresh one.
+ * applied, and no call may span two histories. So when healing must set part of the log aside, or the history changes,
+ * the node replaces its runtime with a fresh one.
  */
 public final class KestrelNode implements AutoCloseable {
     /** Where a node's committed entries come from. */
@@ -49,10 +50,12 @@ public final class KestrelNode implements AutoCloseable {
         FormatFile.inspect(config.folder(), config.peer().versions().newestFormat());
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
         ReplicaFile.inspect(config);
+        FolderLock.requireFree(config.folder());
+        requireOwnHistory(config);
         lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
         try {
             synchronized (this) {
-                assembly = assemble(Long.MAX_VALUE);
+                assembly = assemble(new Restart.None());
             }
         } catch (RuntimeException failure) {
             NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
@@ -81,24 +84,32 @@ public final class KestrelNode implements AutoCloseable {
         NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
     }
 
-    private NodeRuntime assemble(long keepThroughIndex) {
+    /** Before the lock is taken, since that writes to the folder. */
+    private static void requireOwnHistory(NodeConfig config) {
+        try (PeerNetwork network = PeerNetwork.open(config.peer())) {
+            if (config.tree().isReadReplica()) ReplicaFile.inspect(config).checkHistory(network);
+            else Consensus.checkFolder(config.consensus(), network);
+        }
+    }
+
+    private NodeRuntime assemble(Restart cause) {
         return DiskFullRetry.awaitFor(
-                config.folder(),
-                () -> NodeRuntime.start(config, ordering, incidents, this::refetchAfter, keepThroughIndex));
+                config.folder(), () -> NodeRuntime.start(config, ordering, incidents, this::restart, cause));
     }
 
-    private void refetchAfter(long index) {
+    /** A cause that comes while another is being dealt with is dropped. The fresh runtime finds it again. */
+    private void restart(Restart cause) {
         if (!replacing.compareAndSet(false, true)) return;
-        Thread.ofPlatform().name("kestrel-refetch").start(() -> reassemble(index));
+        Thread.ofPlatform().name("kestrel-restart").start(() -> reassemble(cause));
     }
 
-    private synchronized void reassemble(long keepThroughIndex) {
+    private synchronized void reassemble(Restart cause) {
         if (closed) return;
         try {
             assembly.close();
             replacing.set(false);
-            incidents.suffixSetAside();
-            assembly = assemble(keepThroughIndex);
+            if (cause instanceof Restart.SetAside) incidents.suffixSetAside();
+            assembly = assemble(cause);
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);
         }

@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.SegmentLog;
@@ -21,7 +22,6 @@ import io.kestrel.node.state.Indexer;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
 import io.kestrel.node.tree.ReadReplica;
-import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
 import io.kestrel.node.watch.ClockSkewMonitor;
@@ -30,6 +30,7 @@ import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,16 +45,16 @@ final class NodeRuntime implements AutoCloseable {
     private final EventStore store;
     private final StatusCollector survey;
 
-    /** @param keepThroughIndex the log is first set aside from the entry after this */
+    /** @param restart asks for this runtime to be replaced, and does not block */
     static NodeRuntime start(
             NodeConfig config,
             KestrelNode.Ordering ordering,
             Incidents incidents,
-            Resync resync,
-            long keepThroughIndex) {
+            Consumer<Restart> restart,
+            Restart cause) {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new NodeRuntime(config, ordering, incidents, resync, keepThroughIndex, parts);
+            return new NodeRuntime(config, ordering, incidents, restart, cause, parts);
         } catch (RuntimeException failure) {
             closeAll(parts);
             throw failure;
@@ -64,23 +65,25 @@ final class NodeRuntime implements AutoCloseable {
             NodeConfig config,
             KestrelNode.Ordering ordering,
             Incidents incidents,
-            Resync resync,
-            long keepThroughIndex,
+            Consumer<Restart> restart,
+            Restart cause,
             Deque<AutoCloseable> parts) {
         this.parts = parts;
         NodeSize size = config.size();
 
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
         boolean follows = config.tree().isReadReplica();
-        if (follows) ReplicaFile.inspect(config).checkHistory(network);
-        else Consensus.checkFolder(config.consensus(), network);
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
-        log.setAsideAfter(keepThroughIndex);
+        if (cause instanceof Restart.SetAside suffix) setAside(log, suffix);
+        boolean trusted = cause instanceof Restart.NewHistory(HistoryChange change)
+                && Consensus.changeHistory(change, config.consensus(), log, network);
+        Resync resync = resyncBy(restart);
         healing = own(new Healing(config, log, network, incidents, resync));
         consensus = own(healing.onceReadable(() -> follows
                 ? new ReadReplica(config, log, network, incidents, resync)
                 : ordering.open(config.consensus(), log, network, config.onFatal())));
+        if (trusted) consensus.vouch(false);
         ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
 
         Workers workers = own(Workers.start(
@@ -135,7 +138,7 @@ final class NodeRuntime implements AutoCloseable {
         survey = new StatusCollector(network, store::status);
 
         indexer.start();
-        consensus.start(new Applier(state, appends, tree, clockSkew));
+        consensus.start(new Applier(state, appends, tree, clockSkew, restart));
         healing.watch(consensus, indexer);
     }
 
@@ -165,6 +168,26 @@ final class NodeRuntime implements AutoCloseable {
         state.readiness().stop();
         if (parts.remove(consensus)) parts.addFirst(consensus);
         closeAll(parts);
+    }
+
+    private static void setAside(SegmentLog log, Restart.SetAside suffix) {
+        boolean lostBefore = log.recovery().mayHaveLostAcknowledgedData();
+        log.setAsideAfter(suffix.afterIndex());
+        if (!suffix.mayLoseCommits() && !lostBefore) log.forgetLoss();
+    }
+
+    private static Resync resyncBy(Consumer<Restart> restart) {
+        return new Resync() {
+            @Override
+            public void refetchAfter(long index) {
+                restart.accept(new Restart.SetAside(index, true));
+            }
+
+            @Override
+            public void discardAfter(long index) {
+                restart.accept(new Restart.SetAside(index, false));
+            }
+        };
     }
 
     private void onDamage(RuntimeException damage) {

@@ -9,6 +9,7 @@ import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.lab.torture.machine.Fork;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real processes with real files. Whenever a node answers a read at all, the answer must be the right one. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -154,6 +157,40 @@ class HealingTest {
         assertAllSound();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVoterWhoseCommittedEntriesHaveAnotherTermGivesWay(boolean itsLogIsLonger) {
+        LocalNode odd = cluster.followers().getFirst();
+        odd.stop();
+        if (itsLogIsLonger) for (int i = 0; i < 50; i++) new Vandal(odd).appendUncommitted("only here " + i);
+        else sell(5);
+        Fork.plant(odd.dataDir(), cluster.name(), odd.id(), 30);
+
+        odd.start();
+        awaitEverySaleOn(cluster.nodes());
+        assertThat(odd.output()).contains("differs from the majority's");
+        assertAllSound();
+    }
+
+    @Test
+    void verifyDoesNotRestOnAnEarlierAgreement() {
+        LocalNode alone = cluster.leader();
+        cluster.allBut(alone).forEach(LocalNode::kill);
+
+        assertThat(verify("--connect", alone.spec().grpc()).output()).contains(alone.id() + ": NOT SOUND");
+    }
+
+    @Test
+    void oneOfTwoVotersGivesUpDamageThatNeverCommitted() throws IOException {
+        cluster.close();
+        cluster = LocalCluster.start(
+                ClusterOptions.in(dir.resolve("two")).nodes(2).light());
+        sold = 0;
+        sell(3);
+        awaitEverySaleOn(cluster.nodes());
+        spoilAnUncommittedEntryAndAwaitRecovery();
+    }
+
     @Test
     void aSegmentFromAnotherHistoryInTheMiddleOfALogIsNeverServedAndIsReplaced() throws IOException {
         LocalNode odd = cluster.followers().getFirst();
@@ -230,6 +267,10 @@ class HealingTest {
 
     @Test
     void damageInAnEntryThatNeverCommittedDoesNotKeepANodeOut() throws IOException {
+        spoilAnUncommittedEntryAndAwaitRecovery();
+    }
+
+    private void spoilAnUncommittedEntryAndAwaitRecovery() throws IOException {
         LocalNode hurt = cluster.leader();
         cluster.killAll();
         var vandal = new Vandal(hurt);
@@ -309,7 +350,7 @@ class HealingTest {
         cluster.awaitReady();
         Verified online = verify("--connect", String.join(",", cluster.grpcAddresses()));
         assertThat(online.exitCode()).as(online.output()).isZero();
-        assertThat(online.output().split(": sound")).hasSize(4);
+        assertThat(online.output().split(": sound")).hasSize(cluster.nodes().size() + 1);
         cluster.stopAll();
         for (LocalNode node : cluster.nodes()) {
             Verified offline = verify("--data", node.dataDir().toString());

@@ -92,6 +92,7 @@ class RejoinTest extends RealProcessTest {
         kestrel("member", "vouch", "n3").succeeded();
         nothingIsServedBy(cluster.nodes());
         kestrel("member", "vouch", "n1", "--accept-loss").succeeded();
+        cluster.awaitReady();
         assertThat(client().append(sale("A1", "bo"))).isInstanceOf(AppendResult.Conflict.class);
     }
 

@@ -130,13 +130,10 @@ class StartupRefusalTest extends RealProcessTest {
         return node.output();
     }
 
-    /** The lock file is left out: it says who last held the folder, and is no part of the data. */
     private static Map<Path, String> contents(Path folder) throws IOException {
         Map<Path, String> contents = new TreeMap<>();
         try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path file : paths.filter(Files::isRegularFile)
-                    .filter(file -> !file.equals(folder.resolve("lock")))
-                    .toList()) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
                 contents.put(
                         folder.relativize(file),
                         Files.size(file) + " bytes, hash " + Arrays.hashCode(Files.readAllBytes(file)));

@@ -5,6 +5,7 @@ import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Forgery;
+import io.kestrel.lab.torture.machine.Fork;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.lab.torture.machine.Wound;
 import java.time.Duration;
@@ -70,6 +71,14 @@ final class Damage {
     void awaitRepair(Forgery forgery, Machine victim) {
         boolean repaired = Patience.within(TIME_TO_REPAIR, forgery::isHealed);
         history.observe(Promise.DAMAGE_IS_REPAIRED, repaired, victim + " did not repair " + forgery);
+    }
+
+    /** The victim must have been started since {@code printedBefore} was the length of its output. */
+    void awaitRepair(Fork fork, Machine victim, int printedBefore) {
+        boolean noticed = Patience.within(
+                TIME_TO_REPAIR,
+                () -> victim.node().output().substring(printedBefore).contains("differs from the majority's"));
+        history.observe(Promise.DAMAGE_IS_REPAIRED, noticed, victim + " did not notice " + fork);
     }
 
     /** To be called while no client reads. Returns the fault, which needs no healing. */

@@ -45,6 +45,18 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
         return healed;
     }
 
+    /** For when the load has ended. */
+    boolean everyVoterIsReady(String after) {
+        rig.machines().forEach(Machine::start);
+        boolean ready = Patience.within(
+                TIME_TO_HEAL,
+                () -> rig.leader().isPresent()
+                        && rig.machines().stream()
+                                .allMatch(machine -> machine.node().isReady()));
+        observe(Promise.HEALS_BY_ITSELF, ready, "the cluster did not recover after " + after);
+        return ready;
+    }
+
     /** Asks the nodes directly, since these appends must never settle and so are no part of the history. */
     void wipedMajorityStops(List<Machine> wiped, Operator operator) {
         boolean saidSo = Patience.within(

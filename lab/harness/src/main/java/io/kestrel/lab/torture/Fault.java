@@ -44,7 +44,13 @@ public enum Fault {
     /** The cluster cannot come back from this, so it ends a round. */
     WIPED_MAJORITY(Reach.FINALE),
     /** An old segment is replaced by another history's. It comes once, under load, after the faults that are dealt. */
-    SWAPPED_SEGMENT(Reach.FINALE);
+    SWAPPED_SEGMENT(Reach.FINALE),
+    /** A minority stays dead while all the rest restart, and an operator vouches for those. */
+    VOUCHED_RESTART(Reach.SCRIPTED, Edition.V2),
+    /** A voter returns with committed entries of another term and other events. It comes once, under load. */
+    FORKED_LOG(Reach.FINALE, Edition.V2),
+    /** Frozen voters that hold acknowledged events are given up, and then wake. It comes last of all. */
+    ACCEPTED_LOSS(Reach.FINALE, Edition.V2);
 
     /** Which nodes a fault may strike. */
     enum Reach {
@@ -74,6 +80,11 @@ public enum Fault {
         Set<Fault> faults = EnumSet.allOf(Fault.class);
         faults.removeIf(fault -> !edition.includes(fault.since));
         return faults;
+    }
+
+    /** Whether it comes only once, after the faults that are dealt. */
+    public boolean endsARound() {
+        return reach == Reach.FINALE;
     }
 
     Reach reach() {

@@ -6,6 +6,7 @@ import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Forgery;
+import io.kestrel.lab.torture.machine.Fork;
 import io.kestrel.lab.torture.machine.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +67,7 @@ final class Nemesis {
             var episode = newEpisode();
             switch (fault) {
                 case AMNESIA -> playAmnesia(episode);
+                case VOUCHED_RESTART -> playVouchedRestart(episode);
                 case MEMBERSHIP_CHANGE -> playMembershipChange(episode);
                 default -> play(fault, episode);
             }
@@ -97,6 +99,19 @@ final class Nemesis {
         return awaitHealing("a swapped segment");
     }
 
+    /** Like {@link #swapASegment}, but the whole end of the log is another leader's. */
+    boolean forkALog(Dice own) {
+        if (!schedule.includes(Fault.FORKED_LOG)) return true;
+        Machine victim = own.oneOf(rig.machines());
+        victim.stopPolitely();
+        Fork fork = Fork.plant(victim.node().dataDir(), rig.clusterName(), victim.id(), own.between(20, 500));
+        narrator.accept(victim + " starts with " + fork);
+        int printed = victim.node().output().length();
+        victim.start();
+        damage.awaitRepair(fork, victim, printed);
+        return awaitHealing("a forked log");
+    }
+
     /** To be called while no client reads. */
     void damageUnread() {
         if (!schedule.includes(Fault.DAMAGE_EVERYWHERE)) return;
@@ -113,6 +128,16 @@ final class Nemesis {
         var episode = newEpisode();
         episode.heal(episode.add(Fault.WIPED_MAJORITY, new Strike(wiped, "", true, () -> {})));
         expect.wipedMajorityStops(wiped, operator);
+    }
+
+    /** To be called last, since no recorded client can follow the cluster into its new history. */
+    void acceptALoss() {
+        if (!schedule.includes(Fault.ACCEPTED_LOSS)) return;
+        rig.machines().forEach(Machine::takeDiskBack);
+        if (!expect.everyVoterIsReady("its disks came back")) return;
+        var episode = newEpisode();
+        episode.heal(
+                episode.add(Fault.ACCEPTED_LOSS, new AcceptedLoss(rig, history, operator).play(choice.leaderFirst())));
     }
 
     private Episode newEpisode() {
@@ -183,6 +208,19 @@ final class Nemesis {
         episode.healAll(dice);
     }
 
+    /** The operator's word is true here, so nothing may be lost. */
+    private void playVouchedRestart(Episode episode) {
+        List<Machine> dead = choice.some(rig.minority());
+        List<Machine> restarted = rig.allBut(dead);
+        episode.add(Fault.KILL, machines.kill(dead));
+        dice.pause(0, 1_500);
+        episode.heal(episode.add(Fault.POWER_LOSS, machines.cutPower(restarted, false)));
+        boolean vouched = dice.shuffled(restarted).stream().allMatch(machine -> operator.vouch(machine, false));
+        episode.add(Fault.VOUCHED_RESTART, new Strike(restarted, "", vouched, () -> {}));
+        expect.majorityCarriesOn(restarted, episode.toString());
+        episode.healAll(dice);
+    }
+
     private void playMembershipChange(Episode episode) {
         Machine leaving = choice.some(1).getFirst();
         List<Machine> staying = rig.allBut(List.of(leaving));
@@ -246,8 +284,13 @@ final class Nemesis {
             case FAILED_SYNC -> machines.failSync(victims);
             case CLOCK_JUMP -> machines.jumpClock(victims);
             case LEADER_TRANSFER -> transferLeadership(victims);
-            case AMNESIA, MEMBERSHIP_CHANGE, WIPED_MAJORITY, SWAPPED_SEGMENT ->
-                throw new IllegalArgumentException(fault + " is an episode of its own");
+            case AMNESIA,
+                    MEMBERSHIP_CHANGE,
+                    WIPED_MAJORITY,
+                    SWAPPED_SEGMENT,
+                    VOUCHED_RESTART,
+                    FORKED_LOG,
+                    ACCEPTED_LOSS -> throw new IllegalArgumentException(fault + " is an episode of its own");
         };
     }
 

@@ -6,6 +6,7 @@ import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.model.NodeStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,21 @@ record Operator(Workload workload, Dice dice) {
         } catch (RuntimeException refused) {
             return false;
         }
+    }
+
+    /** Returns whether the node took the order in the end. */
+    boolean vouch(Machine machine, boolean acceptLoss) {
+        return Patience.within(TIME_TO_CHANGE, () -> {
+            try {
+                return machine.node()
+                                .http()
+                                .post("/v1/admin/vouch", "{\"acceptLoss\":" + acceptLoss + "}")
+                                .code()
+                        == 200;
+            } catch (IOException notListeningYet) {
+                return false;
+            }
+        });
     }
 
     /** Returns what stood in the way, if the change could not be made. */

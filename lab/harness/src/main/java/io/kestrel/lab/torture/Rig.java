@@ -51,6 +51,10 @@ final class Rig implements AutoCloseable {
         starvation = new StarvationMeter(history, this::votersAndReplicas);
     }
 
+    String clusterName() {
+        return cluster.name();
+    }
+
     FaultyNetwork network() {
         return network;
     }

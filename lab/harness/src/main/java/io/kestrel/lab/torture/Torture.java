@@ -107,7 +107,9 @@ public final class Torture {
             };
             var nemesis = new Nemesis(rig, workload, history, round.faults(), dice, narrator);
             begin(round, workload, history, true);
-            boolean whole = nemesis.rage(round.length()) && nemesis.swapASegment(dice.swappedSegment());
+            boolean whole = nemesis.rage(round.length())
+                    && nemesis.swapASegment(dice.swappedSegment())
+                    && nemesis.forkALog(dice.forkedLog());
 
             Duration patience = whole ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
             narrator.accept("settling every call");
@@ -119,6 +121,7 @@ public final class Torture {
             workload.recordLogs(patience);
 
             if (whole) nemesis.wipeAMajority();
+            if (whole) nemesis.acceptALoss();
         }
     }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CheckerTest {
     /** These rest on what the harness sees of processes and files, which it reports as {@link Fact.Observed}. */
     private static final Set<Promise> OBSERVED = EnumSet.of(
+            Promise.OLD_HISTORY_IS_FENCED,
             Promise.HEALS_BY_ITSELF,
             Promise.DAMAGE_IS_REPAIRED,
             Promise.MAJORITY_CARRIES_ON,

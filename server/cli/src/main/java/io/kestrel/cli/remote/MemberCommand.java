@@ -118,7 +118,8 @@ public final class MemberCommand {
                     String named,
             @Option(
                             names = "--accept-loss",
-                            description = "Also if the node knows that it has lost data. A last resort.")
+                            description =
+                                    "Give up whatever the running voters lack, and go on in a new history. A last resort.")
                     boolean acceptLoss,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
@@ -126,7 +127,11 @@ public final class MemberCommand {
         String id = named != null ? named : theOneNodeAt(connection.addresses(), survey);
         new AdminCall(connection, output)
                 .ask(survey, id, "vouching for " + id, acceptLoss ? Admin::vouchAcceptingLoss : Admin::vouch);
-        done(output, id + "'s disk is trusted.");
+        done(
+                output,
+                acceptLoss
+                        ? id + " accepts the loss. A new history begins once a majority of the voters is vouched for."
+                        : id + "'s disk is trusted.");
     }
 
     private static String theOneNodeAt(List<String> addresses, ClusterProbe survey) {

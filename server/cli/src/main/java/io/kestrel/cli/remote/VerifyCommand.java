@@ -7,16 +7,19 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Progress;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import io.kestrel.node.heal.FolderCheck;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -115,7 +118,7 @@ public final class VerifyCommand implements Callable<Integer> {
         survey.statuses().forEach(status -> ids.add(status.node()));
         boolean sound = true;
         for (String id : ids) {
-            Verification found = verify(survey, id);
+            Verification found = inHistory(verify(survey, id), survey);
             output.result(() -> describe(found), () -> toJson(found));
             sound &= found.isSound();
         }
@@ -138,6 +141,17 @@ public final class VerifyCommand implements Callable<Integer> {
                     List.of(),
                     List.of("not checked: " + failure.getMessage()));
         }
+    }
+
+    /** Nodes of two histories do not compare chains, so each side could find itself sound. */
+    private static Verification inHistory(Verification found, ClusterProbe survey) {
+        UUID clusters = survey.bestInformed().map(NodeStatus::history).orElse(null);
+        UUID own = survey.statusOf(found.node()).map(NodeStatus::history).orElse(null);
+        if (clusters == null || own == null || own.equals(clusters)) return found;
+        List<String> problems = new ArrayList<>(found.problems());
+        problems.add("it holds history %s, and other nodes hold %s".formatted(own, clusters));
+        return new Verification(
+                found.node(), found.head(), found.hash(), false, found.bytesRead(), found.repaired(), problems);
     }
 
     private static String describe(Verification found) {

@@ -1,7 +1,10 @@
 package io.kestrel.consensus.folder;
 
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.nio.file.Path;
@@ -10,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +33,9 @@ public final class DataFolder {
     /** Two, written in turn, so that losing one does not mean applying the whole log again. */
     private final List<StoredFile<Checkpoint>> checkpointFiles;
 
+    /** Missing unless the history began with an accepted loss. */
+    private final StoredFile<Lineage> lineageFile;
+
     private final List<String> setAside = new ArrayList<>();
     private volatile @Nullable Identity identity;
     private Checkpoint bootCheckpoint = Checkpoint.START;
@@ -42,6 +49,7 @@ public final class DataFolder {
         checkpointFiles = List.of(
                 StoredFile.read(directory.resolve("checkpoint-a"), Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), Checkpoint::readFrom));
+        lineageFile = StoredFile.read(directory.resolve("lineage"), Lineage::readFrom);
         identity = files().map(StoredFile::owner)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -82,11 +90,17 @@ public final class DataFolder {
             }
         }
         Identity known = identity;
+        // A founder has had a checkpoint from the start. Without this, one that was once the only voter could elect
+        // itself.
+        entriesLost |= known != null
+                && known.stage() == Identity.Stage.FOUNDER
+                && log.lastIndex() == 0
+                && checkpointFiles.stream().allMatch(stored -> stored.content() == null);
         boolean voteLost = voteFiles.stream().allMatch(stored -> stored.content() == null)
                 && (voteFiles.stream().anyMatch(StoredFile::damaged) || log.lastIndex() > 0);
         boolean identityLost = identityFile.owner() == null;
         if (known != null && (entriesLost || voteLost || identityLost)) {
-            boolean lost = known.lostData() || entriesLost || !isOnlyVoter(known);
+            boolean lost = known.lostData() || entriesLost || !isOnlyVoter(known, log);
             // The mark goes to disk before the evidence is moved, so that a crash cannot lose both.
             if (identityFile.damaged()) setAside(identityFile);
             unusable.remove(identityFile);
@@ -100,11 +114,25 @@ public final class DataFolder {
     }
 
     /** A node that has always voted alone has promised nothing to anyone but in its log. */
-    private boolean isOnlyVoter(Identity known) {
+    private boolean isOnlyVoter(Identity known, SegmentLog log) {
         List<String> alone = List.of(known.node());
         return known.stage() == Identity.Stage.FOUNDER
                 && List.copyOf(known.founders().keySet()).equals(alone)
-                && bootCheckpoint.addresses().isEmpty();
+                && bootCheckpoint.addresses().isEmpty()
+                && namesOnly(Voters.of(alone), log);
+    }
+
+    /** Whether no change of membership follows the checkpoint. */
+    private boolean namesOnly(Voters voters, SegmentLog log) {
+        try {
+            return LongStream.rangeClosed(bootCheckpoint.index() + 1, log.lastIndex())
+                    .mapToObj(log::entry)
+                    .filter(entry -> entry.kind() == LogEntry.Kind.CONFIGURATION)
+                    .allMatch(entry ->
+                            Voters.readFrom(new Decoder(entry.payload())).equals(voters));
+        } catch (DamagedLogException e) {
+            return false;
+        }
     }
 
     private static boolean holds(SegmentLog log, Checkpoint checkpoint) {
@@ -123,7 +151,12 @@ public final class DataFolder {
 
     private Stream<StoredFile<?>> files() {
         return Stream.of(
-                identityFile, checkpointFiles.get(0), checkpointFiles.get(1), voteFiles.get(0), voteFiles.get(1));
+                identityFile,
+                checkpointFiles.get(0),
+                checkpointFiles.get(1),
+                voteFiles.get(0),
+                voteFiles.get(1),
+                lineageFile);
     }
 
     /** Null in a folder that has never been asked to found or join a cluster. */
@@ -134,6 +167,35 @@ public final class DataFolder {
     public @Nullable UUID history() {
         Identity known = identity;
         return known == null || known.stage() == Identity.Stage.PLEDGED ? null : known.history();
+    }
+
+    /** Null unless this node saw its history begin with an accepted loss. */
+    public @Nullable Lineage lineage() {
+        return lineageFile.content() instanceof Lineage found && found.history().equals(history()) ? found : null;
+    }
+
+    /** The later of the two, before either has been held against the log. */
+    public Checkpoint lastCheckpoint() {
+        return checkpointFiles.stream()
+                .flatMap(stored -> Stream.ofNullable(stored.content()))
+                .max(Comparator.comparingLong(Checkpoint::index))
+                .orElse(Checkpoint.START);
+    }
+
+    /**
+     * Moves a folder that has been {@linkplain #recover recovered} into a history that follows its own. Inspect it again
+     * afterwards.
+     *
+     * @param whole whether the node has forgotten nothing of the new history, whatever it lost of the old
+     */
+    public synchronized void enter(Lineage next, boolean whole) {
+        Identity known = Objects.requireNonNull(identity);
+        lineageFile.file().write(next.writeTo(known.encode()).toBytes());
+        saveIdentity(known.withHistory(next.history()).withLostData(known.lostData() && !whole));
+        // Any of these may one day stand in for the identity, and must not then lead back to the old history.
+        lineageFile.file().write(next.writeTo(owner()).toBytes());
+        saveVote(bootVote());
+        checkpointFiles.forEach(_ -> saveCheckpoint(bootCheckpoint));
     }
 
     public Vote bootVote() {
@@ -158,6 +220,12 @@ public final class DataFolder {
     }
 
     public synchronized void saveIdentity(Identity next) {
+        Identity known = identity;
+        if (next.stage() == Identity.Stage.FOUNDER && (known == null || known.stage() == Identity.Stage.PLEDGED))
+            checkpointFiles
+                    .getLast()
+                    .file()
+                    .write(Checkpoint.START.writeTo(next.encode()).toBytes());
         identityFile.file().write(next.encode().toBytes());
         identity = next;
     }

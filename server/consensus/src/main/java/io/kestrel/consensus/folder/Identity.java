@@ -33,6 +33,10 @@ public record Identity(
         return new Identity(cluster, node, next, history, founders, lostData);
     }
 
+    Identity withHistory(UUID next) {
+        return new Identity(cluster, node, stage, next, founders, lostData);
+    }
+
     public Identity withLostData(boolean lost) {
         return new Identity(cluster, node, stage, history, founders, lost);
     }

@@ -64,7 +64,7 @@ public final class RestoreMark {
     public void requireWhole(SegmentLog log) {
         if (matches(log)) return;
         throw new StartupException(
-                "The restore into %s did not finish, or its files have been damaged since. Empty that folder, and run 'kestrel restore' again."
+                "The restore into %s did not finish, or its files have been damaged since. Move that folder elsewhere, and run 'kestrel restore' again."
                         .formatted(path.getParent()));
     }
 

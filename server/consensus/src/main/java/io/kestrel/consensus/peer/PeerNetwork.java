@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +62,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     /** A connection shows the history that this node had when it was made, so a new history needs new connections. */
     private record Route(
-            String address, Lane lane, @Nullable UUID history) {}
+            String address, Lane lane, @Nullable UUID history, boolean acrossHistories) {}
 
     private final PeerOptions options;
     private final ServerSocket listener;
@@ -152,9 +154,18 @@ public final class PeerNetwork implements AutoCloseable {
 
     public CompletableFuture<byte[]> call(
             String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
+        return call(new Route(peerAddress, lane, history, false), service, request, timeout);
+    }
+
+    /** Calls as a node that has no history would, and so reaches any node of a cluster of this name, but not its Raft. */
+    public CompletableFuture<byte[]> callAcrossHistories(
+            String peerAddress, int service, byte[] request, Duration timeout) {
+        return call(new Route(peerAddress, Lane.CALLS, null, true), service, request, timeout);
+    }
+
+    private CompletableFuture<byte[]> call(Route route, int service, byte[] request, Duration timeout) {
         if (request.length > MAX_MESSAGE_BYTES)
             return neverSent("a message of " + request.length + " bytes is too large");
-        Route route = new Route(peerAddress, lane, history);
         OutboundConnection connection = outgoing.get(route);
         try {
             if (connection == null || connection.isSpent()) {
@@ -208,6 +219,15 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null ? null : hello.history();
     }
 
+    /** The ids of the voters that have a connection open to this node, and have shown this history on it. */
+    public List<String> votersCallingWith(UUID shown) {
+        return incoming.stream()
+                .flatMap(connection -> Stream.ofNullable(connection.peer()))
+                .filter(peer -> peer.member().voter() && shown.equals(peer.history()))
+                .map(peer -> peer.member().id())
+                .toList();
+    }
+
     /** What the node at this address could speak and read when this one last connected to it. */
     public @Nullable Versions versionsAt(String peerAddress) {
         Hello hello = heardAt.get(peerAddress);
@@ -238,7 +258,7 @@ public final class PeerNetwork implements AutoCloseable {
                     .start(() -> connection.run(host, own, peer -> {
                         if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
                         else heardAt.remove(route.address);
-                        return objectionTo(peer);
+                        return route.acrossHistories ? objectionTo(peer, null) : objectionTo(peer);
                     }));
             return connection;
         } catch (IOException e) {
@@ -247,8 +267,12 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private @Nullable String objectionTo(Hello peer) {
-        if (peer.objection(options.cluster(), history) instanceof String foreign) return foreign;
-        Hello own = hello(history, Lane.CALLS);
+        return objectionTo(peer, history);
+    }
+
+    private @Nullable String objectionTo(Hello peer, @Nullable UUID ownHistory) {
+        if (peer.objection(options.cluster(), ownHistory) instanceof String foreign) return foreign;
+        Hello own = hello(ownHistory, Lane.CALLS);
         return own.tooOldFor(peer) instanceof String tooOld ? tooOld : peer.tooOldFor(own);
     }
 

@@ -40,7 +40,7 @@ public final class AddressBook {
         added.putAll(barrier.addresses());
     }
 
-    Map<String, String> added() {
+    public Map<String, String> added() {
         return new TreeMap<>(added);
     }
 }

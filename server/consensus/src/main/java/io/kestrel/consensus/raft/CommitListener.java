@@ -1,5 +1,6 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.log.batch.Batch;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,12 @@ public interface CommitListener {
 
     /** Follows each {@link #onLeaderStart}, before the next. */
     void onLeaderStop();
+
+    /**
+     * Comes at most once, on a thread of its own, and must not block. The owner is to close this voter, pass the change to
+     * {@code Consensus.changeHistory}, and open the voter again.
+     */
+    void onHistoryChange(HistoryChange change);
 
     /**
      * Whether this node would take appends if it led, or, while it is not confirmed, as soon as it is. One that would not

@@ -9,6 +9,7 @@ public final class ConsensusServices {
     public static final int PEER_STATUS = 2;
     public static final int MEMBERSHIP = 3;
     public static final int HEARTBEAT = 4;
+    public static final int HISTORY = 5;
     public static final int ENTRIES = 8;
     public static final int RAFT_HEARTBEAT = 9;
     public static final int VOTE = 10;

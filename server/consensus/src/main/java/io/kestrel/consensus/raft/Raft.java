@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** A running JRaft node, in our terms. Methods take no lock that a disk could hold, unless they say that they block. */
 public final class Raft {
@@ -44,6 +46,7 @@ public final class Raft {
 
     final Rejoin<RaftReply> rejoin;
     private final String id;
+    private final @Nullable Lineage lineage;
     private final RaftHost raftHost;
     private final PeerNetwork network;
     private final AddressBook addresses;
@@ -82,6 +85,7 @@ public final class Raft {
         Identity identity = Objects.requireNonNull(folder.identity());
         Checkpoint checkpoint = folder.bootCheckpoint();
         id = identity.node();
+        lineage = folder.lineage();
         // Any other empty node learns who votes from the log, and cannot stand until then.
         Voters firstVoters = identity.stage() == Identity.Stage.FOUNDER
                 ? Voters.of(identity.founders().keySet())
@@ -233,6 +237,7 @@ public final class Raft {
 
     /** Blocks. Stands for the term after {@code highestTerm}, unless this node has meanwhile heard of a later one. */
     public void stand(long highestTerm) {
+        if (lineage != null && !lineage.allowsToLead(lastEntry())) return;
         boolean follower = node.lockedIf(() -> term() <= highestTerm && leadingTerm() == 0, () -> {
             node.becomeFollower(highestTerm, "standing for election");
             node.allowStanding();

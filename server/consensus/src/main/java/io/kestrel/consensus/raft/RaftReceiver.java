@@ -2,12 +2,14 @@ package io.kestrel.consensus.raft;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
@@ -18,6 +20,7 @@ import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -98,12 +101,41 @@ final class RaftReceiver {
     private void append(AppendEntriesRequest request, Answer answer) {
         requireAddressee(request.getPeerId());
         requireWellFormed(request);
-        Message refusal = DamagePolicy.failingOnDamage(
-                        () -> Optional.ofNullable(node.handleAppendEntriesRequest(request, answer)))
+        Message refusal = DamagePolicy.failingOnDamage(() -> {
+                    if (request.getTerm() >= raft.term()) requireNoFork(request);
+                    return Optional.ofNullable(node.handleAppendEntriesRequest(request, answer));
+                })
                 .orElse(null);
         if (request.getTerm() == raft.term())
             raftHost.onLeaderSeen(EntryCodec.id(request.getServerId()), request.getTerm());
         if (refusal != null) answer.sendResponse(refusal);
+    }
+
+    /**
+     * JRaft acknowledges an entry unseen if it has applied that index, or holds one of that index and term. Where logs have
+     * forked, that would count this disk as a copy of an entry that it does not hold. Healing settles whose log is wrong.
+     */
+    private void requireNoFork(AppendEntriesRequest request) {
+        if (request.getEntriesCount() == 0) return;
+        long overlap = Math.min(request.getEntriesCount(), raft.lastIndex() - request.getPrevLogIndex());
+        long committed = Math.max(raft.commitIndex(), raft.appliedIndex());
+        for (int i = 0, offset = 0; i < overlap; i++) {
+            EntryMeta sent = request.getEntries(i);
+            long index = request.getPrevLogIndex() + 1 + i;
+            ByteString data = request.getData().substring(offset, offset + (int) sent.getDataLen());
+            offset += data.size();
+            LogEntry held = node.logManager().getEntry(index);
+            boolean sameTerm = held != null && held.getId().getTerm() == sent.getTerm();
+            if (!sameTerm && index > committed) return; // An ordinary conflict, which JRaft resolves.
+            if (held == null || !sameTerm || !isSame(held, sent, data))
+                throw Raft.unavailable("this follower holds a different entry " + index);
+        }
+    }
+
+    private static boolean isSame(LogEntry held, EntryMeta sent, ByteString data) {
+        return held.getType() == sent.getType()
+                && (data.isEmpty()
+                        || data.asReadOnlyByteBuffer().equals(ByteBuffer.wrap(EntryCodec.payload(held.getData()))));
     }
 
     private void onVote(RequestVoteRequest request, Answer answer) {

@@ -7,7 +7,8 @@ public final class DyingDiskException extends IOException {
     private static final long serialVersionUID = 1;
 
     public DyingDiskException(String what) {
-        super(what + ". Replace the disk and start this node on an empty folder: it then fetches everything from the"
+        super(what
+                + ". Keep this disk until the node has caught up, and start the node on a new one: it then fetches everything from the"
                 + " other voters. If there are none, copy what can be read to a sound disk, or restore a backup.");
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.node.config;
 
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.function.Consumer;
@@ -71,9 +72,11 @@ public record NodeConfig(
 
     /** No shutdown hook runs: a polite stop would go on writing to a disk, or from a state, that has just failed. */
     private static void halt(Throwable failure) {
-        LOG.error(
-                "This node is stopping, so that it cannot give a wrong answer. Check its disk, then start it again.",
-                failure);
+        if (failure instanceof StartupException) LOG.error("This node is stopping. {}", failure.getMessage());
+        else
+            LOG.error(
+                    "This node is stopping, so that it cannot give a wrong answer. Check its disk, then start it again.",
+                    failure);
         Runtime.getRuntime().halt(FATAL_EXIT_CODE);
     }
 }

@@ -8,31 +8,44 @@ import org.jspecify.annotations.Nullable;
  * What a replica says of one index of its log.
  *
  * @param agreed whether its own chain has been found to be the majority's
+ * @param holdsEveryCommit see {@link io.kestrel.consensus.Consensus#holdsEveryCommit}
+ * @param committedIndex it has applied its log this far, so Raft will never replace those entries
  * @param fingerprint of that index, or of its last entry if the log is shorter; null if that entry is damaged
  */
-record ChainReport(boolean agreed, @Nullable Fingerprint fingerprint) {
+record ChainReport(
+        boolean agreed,
+        boolean holdsEveryCommit,
+        long committedIndex,
+        @Nullable Fingerprint fingerprint) {
+    private static final int FIXED_BYTES = 2 + Long.BYTES;
+
     byte[] encode() {
-        var out = ByteBuffer.allocate(1 + (fingerprint == null ? 0 : Fingerprint.BYTES))
-                .put((byte) (agreed ? 1 : 0));
+        var out = ByteBuffer.allocate(FIXED_BYTES + (fingerprint == null ? 0 : Fingerprint.BYTES))
+                .put((byte) (agreed ? 1 : 0))
+                .put((byte) (holdsEveryCommit ? 1 : 0))
+                .putLong(committedIndex);
         return (fingerprint == null ? out : fingerprint.writeTo(out)).array();
     }
 
     static ChainReport decode(byte[] bytes) {
-        if (bytes.length != 1 && bytes.length != 1 + Fingerprint.BYTES)
-            throw new IllegalArgumentException("a testimony of " + bytes.length + " bytes");
+        if (bytes.length != FIXED_BYTES && bytes.length != FIXED_BYTES + Fingerprint.BYTES)
+            throw new IllegalArgumentException("a chain report of " + bytes.length + " bytes");
         var in = ByteBuffer.wrap(bytes);
-        return new ChainReport(in.get() == 1, in.hasRemaining() ? Fingerprint.readFrom(in) : null);
+        return new ChainReport(
+                in.get() == 1, in.get() == 1, in.getLong(), in.hasRemaining() ? Fingerprint.readFrom(in) : null);
     }
 
     boolean confirms(Fingerprint own) {
         return own.equals(fingerprint);
     }
 
-    /** Raft takes entries of one index and term to be the same, so it can never mend a difference between them. */
-    boolean contradicts(Fingerprint own) {
-        return fingerprint != null
-                && fingerprint.index() == own.index()
-                && fingerprint.term() == own.term()
-                && !fingerprint.equals(own);
+    /**
+     * Whether the two logs differ in a way that Raft will never mend. It takes entries of one index and term to be the
+     * same, and it replaces an entry of another term only if that has not been committed.
+     */
+    boolean contradicts(ChainReport other) {
+        if (fingerprint == null || !(other.fingerprint instanceof Fingerprint theirs)) return false;
+        if (fingerprint.index() != theirs.index() || fingerprint.equals(theirs)) return false;
+        return fingerprint.term() == theirs.term() || theirs.index() <= Math.min(committedIndex, other.committedIndex);
     }
 }

@@ -25,8 +25,8 @@ enum ChainVerdict {
         List<ChainReport> with =
                 others.stream().filter(other -> other.confirms(own)).toList();
         List<ChainReport> against =
-                others.stream().filter(other -> other.contradicts(own)).toList();
-        if (with.size() + (selfVotes ? 1 : 0) > voters / 2) return AGREED;
+                others.stream().filter(other -> other.contradicts(self)).toList();
+        if (hasMajority(own, selfVotes, others, voters)) return AGREED;
         for (ChainReport rival : against) {
             Fingerprint theirs = Objects.requireNonNull(rival.fingerprint());
             if (against.stream().filter(other -> other.confirms(theirs)).count() > voters / 2) return DIFFERENT;
@@ -37,5 +37,9 @@ enum ChainVerdict {
         if (opposed) return backed ? DISPUTED : DIFFERENT;
         if (with.stream().anyMatch(ChainReport::agreed)) return AGREED;
         return against.isEmpty() || self.agreed() ? UNKNOWN : DISPUTED;
+    }
+
+    static boolean hasMajority(Fingerprint own, boolean selfVotes, Collection<ChainReport> others, int voters) {
+        return others.stream().filter(other -> other.confirms(own)).count() + (selfVotes ? 1 : 0) > voters / 2;
     }
 }

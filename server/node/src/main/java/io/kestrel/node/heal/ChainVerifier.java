@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ final class ChainVerifier {
     private static final long BEFORE_CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long ROUTINE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long ON_DEMAND_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** @param heard by peer address */
+    private record Round(ChainVerdict verdict, Map<String, ChainReport> heard) {}
+
     private final SegmentLog log;
     private final Consensus consensus;
     private final RepairPeers voters;
@@ -35,6 +42,8 @@ final class ChainVerifier {
 
     /** Kept until it is decided, so that voters who lag a little are not always asked for more than they have. */
     private long undecidedIndex;
+
+    private long agreements;
 
     ChainVerifier(SegmentLog log, Consensus consensus, RepairPeers voters, Incidents incidents, Resync resync) {
         this.log = log;
@@ -61,22 +70,43 @@ final class ChainVerifier {
             incidents.report(
                     "The hash chain breaks at entry %d. This node serves nothing until the other voters have said which side is wrong."
                             .formatted(broken));
-            if (judge(broken - 1) == ChainVerdict.AGREED) judge(broken);
+            if (judge(broken - 1).verdict() == ChainVerdict.AGREED) judge(broken);
             return BEFORE_CONFIRMATION_NANOS;
         }
         if (consensus.role() == NodeStatus.Role.REPLICA) return trustParent();
         if (!consensus.confirmed()) {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
-            if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) judge(log.lastIndex());
+            if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) compareThrough(log.lastIndex());
             return SOON_NANOS;
         }
         long index = undecidedIndex != 0 ? undecidedIndex : consensus.durableIndex();
-        ChainVerdict verdict = judge(index);
+        ChainVerdict verdict = compareThrough(index);
         Fingerprint own = log.repair().readableFingerprint(index).orElse(null);
         undecidedIndex = verdict == ChainVerdict.AGREED || own == null ? 0 : index;
-        if (verdict == ChainVerdict.AGREED && own != null) agreedAt = own;
+        if (verdict == ChainVerdict.AGREED && own != null) {
+            agreedAt = own;
+            agreements++;
+        }
         if (verdict == ChainVerdict.DISPUTED) agreedAt = null;
         return isAgreed() ? ROUTINE_NANOS : SOON_NANOS;
+    }
+
+    /** Blocks. Null unless the voters back, now, all that this replica had applied at the call. */
+    @Nullable
+    Fingerprint agreeNow() {
+        long start = System.nanoTime();
+        long index = consensus.durableIndex();
+        while (true) {
+            synchronized (this) {
+                long before = agreements;
+                turn();
+                if (!(agreedAt() instanceof Fingerprint agreed) || !consensus.confirmed()) return null;
+                if (consensus.role() == NodeStatus.Role.REPLICA || (agreements > before && agreed.index() >= index))
+                    return agreed;
+            }
+            if (System.nanoTime() - start > ON_DEMAND_LIMIT_NANOS) return null;
+            LockSupport.parkNanos(BEFORE_CONFIRMATION_NANOS);
+        }
     }
 
     /** A read replica's parent compares hashes with it at every delivery, which spares the voters a fleet's questions. */
@@ -87,35 +117,55 @@ final class ChainVerifier {
         return isAgreed() ? ROUTINE_NANOS : BEFORE_CONFIRMATION_NANOS;
     }
 
-    private ChainVerdict judge(long index) {
+    /** Voters that have committed less say nothing of {@code index}, yet may be on another fork. Each is asked where it is. */
+    private ChainVerdict compareThrough(long index) {
+        Round round = judge(index);
+        if (round.verdict() != ChainVerdict.UNKNOWN) return round.verdict();
+        long committed = consensus.durableIndex();
+        return round.heard().values().stream()
+                .map(other -> Math.min(committed, other.committedIndex()))
+                .filter(common -> common > 0 && common < index)
+                .distinct()
+                .map(common -> judge(common).verdict())
+                .filter(verdict -> verdict == ChainVerdict.DIFFERENT || verdict == ChainVerdict.DISPUTED)
+                .findFirst()
+                .orElse(ChainVerdict.UNKNOWN);
+    }
+
+    private Round judge(long index) {
         lastRoundNanos = System.nanoTime();
+        // Read first, so that the entry cannot be replaced and then committed in between.
+        long committed = consensus.durableIndex();
         Fingerprint own = log.repair().readableFingerprint(index).orElse(null);
-        if (own == null) return ChainVerdict.UNKNOWN;
-        var self = new ChainReport(isAgreed(), own);
+        if (own == null) return new Round(ChainVerdict.UNKNOWN, Map.of());
+        var self = new ChainReport(isAgreed(), false, committed, own);
         RepairPeers.Roll roll = voters.roll();
         Function<Collection<ChainReport>, ChainVerdict> verdictOf =
                 others -> ChainVerdict.of(self, roll.includesSelf(), others, roll.size());
-        Map<String, ChainReport> heard =
-                voters.ask(roll.others().values(), index, others -> verdictOf.apply(others) == ChainVerdict.AGREED);
+        // One that serves is in no hurry, and must not take the quick word of a minority that shares its fork.
+        Predicate<Collection<ChainReport>> enough = others -> self.agreed()
+                ? ChainVerdict.hasMajority(own, roll.includesSelf(), others, roll.size())
+                : verdictOf.apply(others) == ChainVerdict.AGREED;
+        Map<String, ChainReport> heard = voters.ask(roll.others().values(), index, enough);
 
         ChainVerdict verdict = verdictOf.apply(heard.values());
-        if (verdict == ChainVerdict.DIFFERENT) condemn(own, heard);
+        if (verdict == ChainVerdict.DIFFERENT) condemn(self, index, heard);
         if (verdict == ChainVerdict.DISPUTED) {
             incidents.report(
                     "This node's log differs from another voter's by entry %d, and no majority says which is right. It serves nothing until one does: start the other voters."
                             .formatted(index));
         }
-        return verdict;
+        return new Round(verdict, heard);
     }
 
-    private void condemn(Fingerprint own, Map<String, ChainReport> heard) {
+    private void condemn(ChainReport self, long index, Map<String, ChainReport> heard) {
         agreedAt = null;
         String rival = heard.entrySet().stream()
-                .filter(other -> other.getValue().contradicts(own))
+                .filter(other -> other.getValue().contradicts(self))
                 .max(Comparator.comparing(other -> other.getValue().agreed()))
                 .orElseThrow()
                 .getKey();
-        OptionalLong common = lastCommonIndex(rival, own.index());
+        OptionalLong common = lastCommonIndex(rival, index);
         if (common.isEmpty()) return;
         condemned = true;
         incidents.report(

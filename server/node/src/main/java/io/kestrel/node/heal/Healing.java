@@ -62,7 +62,7 @@ public final class Healing implements AutoCloseable {
         BooleanSupplier apart = new RestoreMark(config.folder())::exists;
         voters = new RepairPeers(config.id(), network, config.consensus().voters(), apart);
         repairer = new LogRepairer(log.repair(), voters, incidents, this::durableIndex, resync);
-        repairService = new RepairService(log, this::isAgreed, apart);
+        repairService = new RepairService(log, this::reportOn, apart);
         repairService.serveOn(network);
         var mending = new Loop("mender", repairer::turn, config.onFatal());
         log.repair().onDamage(mending::signal);
@@ -112,11 +112,15 @@ public final class Healing implements AutoCloseable {
     }
 
     public @Nullable String waitingFor() {
+        return waitingFor(isAgreed());
+    }
+
+    private @Nullable String waitingFor(boolean agreed) {
         if (repairer.firstUnreadableIndex() != 0) {
             return "a voter with an intact copy of entry %d, which is damaged here; start the other voters, or restore a backup"
                     .formatted(repairer.firstUnreadableIndex());
         }
-        return isAgreed() ? null : "a majority of the voters to confirm that its log is the same as theirs";
+        return agreed ? null : "a majority of the voters to confirm that its log is the same as theirs";
     }
 
     public Map<String, Object> details() {
@@ -163,10 +167,9 @@ public final class Healing implements AutoCloseable {
             var throttle = new ReadThrottle(() -> VERIFY_BYTES_PER_SECOND, () -> stopping);
             List<String> found = started.scrubber().pass(throttle);
             boolean whole = repairer.mendAll();
-            started.chain().turn();
-            Fingerprint agreed = started.chain().agreedAt();
+            Fingerprint agreed = started.chain().agreeNow();
             ChainHead head = agreed == null ? log.head() : agreed.chain();
-            List<String> problems = Stream.ofNullable(waitingFor())
+            List<String> problems = Stream.ofNullable(waitingFor(agreed != null))
                     .map(reason -> "waiting for " + reason)
                     .toList();
             return new Verification(
@@ -203,6 +206,17 @@ public final class Healing implements AutoCloseable {
     private void stopIfTheDiskHasFailed(UncheckedIOException failure) {
         if (failure.getCause() instanceof SyncFailedException || failure.getCause() instanceof DyingDiskException)
             config.onFatal().accept(failure);
+    }
+
+    private ChainReport reportOn(long index) {
+        Consensus consensus = watchers instanceof Watchers started ? started.consensus() : null;
+        // Both before the log is read, so that they hold for what is read.
+        long committed = consensus == null ? 0 : consensus.durableIndex();
+        boolean holdsEveryCommit = consensus != null && consensus.holdsEveryCommit();
+        Fingerprint fingerprint = log.repair()
+                .readableFingerprint(Math.min(index, log.lastIndex()))
+                .orElse(null);
+        return new ChainReport(isAgreed(), holdsEveryCommit, committed, fingerprint);
     }
 
     /** Before consensus has started, nothing may be given up. */

@@ -94,19 +94,23 @@ final class LogRepairer {
     /**
      * A hole can lie among entries that never committed and that nobody else has. It could keep this node from
      * following a leader, or from leading, for ever. Giving those entries up is safe even if that guess is wrong,
-     * because the node then counts as having lost data.
+     * because the node then counts as having lost data. One of two voters would stop the cluster by that, and need not:
+     * nothing commits without the other, so that one's copy is enough.
      */
     private synchronized void giveUpIfNobodyHasIt() {
         EntryRequest request = firstUnanswered;
         if (request == null || request.anchor().index() <= durableIndex.getAsLong()) return;
         RepairPeers.Roll roll = voters.roll();
-        long without = voters.ask(roll.others().values(), request.anchor().index(), _ -> false).values().stream()
-                .filter(other -> other.fingerprint() != null && !other.confirms(request.anchor()))
-                .count();
-        if (without <= roll.size() / 2) return;
+        List<ChainReport> without =
+                voters.ask(roll.others().values(), request.anchor().index(), _ -> false).values().stream()
+                        .filter(other -> other.fingerprint() != null && !other.confirms(request.anchor()))
+                        .toList();
+        boolean keptElsewhere = roll.includesSelf() && without.stream().anyMatch(ChainReport::holdsEveryCommit);
+        if (!keptElsewhere && without.size() <= roll.size() / 2) return;
         incidents.report(
-                "Entry %d is damaged, and a majority of the voters does not have what follows it here. The log is set aside from there and fetched again."
+                "Entry %d is damaged, and what follows it here is on too few voters to have been committed. The log is set aside from there and fetched again."
                         .formatted(request.firstIndex()));
-        resync.refetchAfter(request.firstIndex() - 1);
+        if (keptElsewhere) resync.discardAfter(request.firstIndex() - 1);
+        else resync.refetchAfter(request.firstIndex() - 1);
     }
 }

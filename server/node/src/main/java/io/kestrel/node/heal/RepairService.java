@@ -2,7 +2,6 @@ package io.kestrel.node.heal;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.work.Unavailable;
 import java.nio.ByteBuffer;
@@ -12,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Answers other replicas' questions about this log. It does so before the node is ready: all may need repair at once. */
@@ -21,7 +21,7 @@ final class RepairService implements AutoCloseable {
     private static final int ANSWER_BYTES = 1 << 20;
 
     private final SegmentLog log;
-    private final BooleanSupplier agreed;
+    private final LongFunction<ChainReport> reportOn;
     private final BooleanSupplier apart;
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
             THREADS,
@@ -31,29 +31,23 @@ final class RepairService implements AutoCloseable {
             new ArrayBlockingQueue<>(MOST_QUEUED),
             Thread.ofPlatform().name("kestrel-witness-", 0).daemon().factory());
 
-    RepairService(SegmentLog log, BooleanSupplier agreed, BooleanSupplier apart) {
+    RepairService(SegmentLog log, LongFunction<ChainReport> reportOn, BooleanSupplier apart) {
         this.apart = apart;
         this.log = log;
-        this.agreed = agreed;
+        this.reportOn = reportOn;
     }
 
     void serveOn(PeerNetwork network) {
         network.serve(
                 PeerServices.CHAIN_REPORT,
-                request -> later(() -> testify(ByteBuffer.wrap(request).getLong())));
+                request -> later(
+                        () -> reportOn.apply(ByteBuffer.wrap(request).getLong()).encode()));
         network.serve(PeerServices.ENTRIES, request -> later(() -> entries(EntryRequest.decode(request))));
     }
 
     @Override
     public void close() {
         threads.shutdown();
-    }
-
-    private byte[] testify(long index) {
-        Fingerprint fingerprint = log.repair()
-                .readableFingerprint(Math.min(index, log.lastIndex()))
-                .orElse(null);
-        return new ChainReport(agreed.getAsBoolean(), fingerprint).encode();
     }
 
     private byte[] entries(EntryRequest request) {

@@ -49,6 +49,7 @@ final class ParentSearch implements AutoCloseable {
     private final SlowParentDetector slowParentDetector = new SlowParentDetector();
     private final Loop loop;
     private volatile String lastSetback = "none has been asked yet";
+    private volatile @Nullable String superseded;
     private volatile boolean closed;
     private @Nullable ClusterView hearsay;
     /** They leave when this node is cut off from above, and may then be the only ones it can reach. */
@@ -85,6 +86,12 @@ final class ParentSearch implements AutoCloseable {
         return lastSetback;
     }
 
+    /** See {@link ReplicaFile#whySuperseded}. */
+    @Nullable
+    String whySuperseded() {
+        return superseded;
+    }
+
     private long turn() {
         // Parents that adopt this node and then fail it must not make it spin.
         long restNanos = searchAtNanos - System.nanoTime();
@@ -102,13 +109,16 @@ final class ParentSearch implements AutoCloseable {
         }
         if (parent != null && hearsay instanceof ClusterView clusterView && !isStale()) {
             retryMillis = FIRST_RETRY_MILLIS;
+            superseded = null;
             remember(clusterView);
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
             else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);
         }
         searchAtNanos = System.nanoTime() + jittered(FIRST_RETRY_MILLIS);
-        return search(everyLead(), Integer.MAX_VALUE) ? Loop.AGAIN : retryLater();
+        boolean moved = search(everyLead(), Integer.MAX_VALUE);
+        superseded = file.whySuperseded(network);
+        return moved ? Loop.AGAIN : retryLater();
     }
 
     /** Deeper nodes are more patient. When a branch is cut off its top moves first, and the rest need not. */

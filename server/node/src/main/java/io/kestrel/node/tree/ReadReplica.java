@@ -90,6 +90,7 @@ public final class ReadReplica implements Consensus {
         return !closed
                 && running instanceof Running parts
                 && parts.follower.hasCaughtUp()
+                && parts.search.whySuperseded() == null
                 && place.disputedIndex() == TreePosition.UNDISPUTED;
     }
 
@@ -132,6 +133,7 @@ public final class ReadReplica implements Consensus {
     @Override
     public @Nullable String waitingFor() {
         if (!(running instanceof Running parts)) return "its log to be read.";
+        if (parts.search.whySuperseded() instanceof String superseded) return superseded;
         if (place.disputedIndex() != TreePosition.UNDISPUTED)
             return "a voter to say whether this node's log is the cluster's, since another node's differs.";
         if (!(place.parent() instanceof Member parent)) {

@@ -1,5 +1,6 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.wire.Decoder;
@@ -70,13 +71,13 @@ public final class ReplicaFile {
         if (!config.tree().isReadReplica() && Files.exists(folder.resolve(NAME))) {
             throw new StartupException(
                     folder
-                            + " belongs to a read replica. Nothing was changed. Start it with --replica-of, or start the voter on an empty folder.");
+                            + " belongs to a read replica. Nothing was changed. Start it with --replica-of, or give the voter a new folder.");
         }
         if (config.tree().isReadReplica()
                 && VOTER_FILES.stream().map(folder::resolve).anyMatch(Files::exists)) {
             throw new StartupException(
                     folder
-                            + " belongs to a voter. Nothing was changed. Leave out --replica-of, or start the read replica on an empty folder.");
+                            + " belongs to a voter. Nothing was changed. Leave out --replica-of, or give the read replica a new folder.");
         }
         return found;
     }
@@ -100,9 +101,20 @@ public final class ReplicaFile {
             if (theirs != null && network.memberAt(address) instanceof Member member && member.voter()) other = theirs;
         }
         if (other == null) return;
-        throw new StartupException(
-                "%s holds history %s, but cluster %s has history %s. Nothing was changed. Mount this node's own disk, or start it on an empty folder and it will catch up."
-                        .formatted(config.folder(), own, network.cluster(), other));
+        throw HistoryFence.refusal(config.folder(), own, network.cluster(), other);
+    }
+
+    /** Why this replica must not serve, if a majority of the voters that it last knew have shown another history. */
+    @Nullable
+    String whySuperseded(PeerNetwork network) {
+        if (!(content instanceof Content known)) return null;
+        List<UUID> others = known.voters.stream()
+                .map(network::historyAt)
+                .filter(theirs -> theirs != null && !theirs.equals(known.history))
+                .toList();
+        if (others.size() <= known.voters.size() / 2) return null;
+        return "the voters of history %s, but they now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
+                .formatted(known.history, others.getFirst());
     }
 
     @Nullable

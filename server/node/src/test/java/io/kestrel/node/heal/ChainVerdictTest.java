@@ -40,11 +40,23 @@ class ChainVerdictTest {
     }
 
     @Test
-    void anotherTermAShorterLogOrDamageSaysNothing() {
-        List<ChainReport> silent =
-                List.of(serving(fingerprint(7, 3, 2)), serving(fingerprint(6, 2, 2)), new ChainReport(true, null));
+    void anotherTermThatIsNotCommittedAShorterLogOrDamageSaysNothing() {
+        List<ChainReport> silent = List.of(
+                serving(fingerprint(7, 3, 2)), serving(fingerprint(6, 2, 2)), new ChainReport(true, false, 0, null));
         for (ChainReport other : silent)
             assertThat(among(3, starting(OURS), other, other)).isEqualTo(ChainVerdict.UNKNOWN);
+    }
+
+    @Test
+    void anotherTermIsAForkOnlyWhereBothHaveCommitted() {
+        ChainReport ours = new ChainReport(true, false, 7, OURS);
+        ChainReport committed = new ChainReport(true, false, 7, fingerprint(7, 3, 2));
+        ChainReport pending = new ChainReport(true, false, 6, fingerprint(7, 3, 2));
+
+        assertThat(among(3, ours, committed, committed)).isEqualTo(ChainVerdict.DIFFERENT);
+        assertThat(among(3, ours, committed)).isEqualTo(ChainVerdict.DISPUTED);
+        assertThat(among(3, ours, pending, pending)).isEqualTo(ChainVerdict.UNKNOWN);
+        assertThat(among(3, pending, ours, ours)).isEqualTo(ChainVerdict.UNKNOWN);
     }
 
     @Test
@@ -81,11 +93,11 @@ class ChainVerdictTest {
     }
 
     private static ChainReport starting(Fingerprint fingerprint) {
-        return new ChainReport(false, fingerprint);
+        return new ChainReport(false, false, 0, fingerprint);
     }
 
     private static ChainReport serving(Fingerprint fingerprint) {
-        return new ChainReport(true, fingerprint);
+        return new ChainReport(true, false, 0, fingerprint);
     }
 
     private static Fingerprint fingerprint(long index, long term, long hash) {

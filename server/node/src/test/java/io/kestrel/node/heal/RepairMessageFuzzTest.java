@@ -22,7 +22,7 @@ class RepairMessageFuzzTest {
 
         fuzz(request, EntryRequest::encode, EntryRequest::decode);
         fuzz(entries, EntryRequest::encodeAnswer, request::decodeAnswer);
-        fuzz(new ChainReport(true, ANCHOR), ChainReport::encode, ChainReport::decode);
+        fuzz(new ChainReport(true, false, 7, ANCHOR), ChainReport::encode, ChainReport::decode);
     }
 
     private static <T> void fuzz(T message, Function<T, byte[]> encoder, Function<byte[], T> decoder) {

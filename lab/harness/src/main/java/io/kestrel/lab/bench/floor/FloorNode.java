@@ -3,6 +3,7 @@ package io.kestrel.lab.bench.floor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.raft.CommitListener;
@@ -71,6 +72,11 @@ public final class FloorNode implements CommitListener {
 
     @Override
     public void onLeaderStop() {}
+
+    @Override
+    public void onHistoryChange(HistoryChange change) {
+        halt(new IllegalStateException("nobody accepts a loss on the floor"));
+    }
 
     private Object answer(String[] command) throws IOException {
         return switch (command[0]) {

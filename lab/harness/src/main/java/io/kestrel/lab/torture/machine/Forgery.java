@@ -114,7 +114,7 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
         return replaced;
     }
 
-    private static Batch altered(Batch batch, ChainHead after) {
+    static Batch altered(Batch batch, ChainHead after) {
         List<EncodedAppend> appends = new ArrayList<>();
         batch.scan(new Batch.Visitor() {
             @Override

@@ -130,6 +130,18 @@ public final class Machine {
         wipe();
     }
 
+    /** Undoes {@link #setDiskAside}, if that was done. */
+    public void takeDiskBack() {
+        if (!Files.exists(folder.resolve("last-disk"))) return;
+        wipe();
+        Folders.copy(folder.resolve("last-disk"), node.dataDir());
+    }
+
+    /** Its stopping by itself is no crash from now on. */
+    public void expectToStop() {
+        mayStopByItself = true;
+    }
+
     public boolean hasOldDisk() {
         return Files.exists(oldDisk);
     }

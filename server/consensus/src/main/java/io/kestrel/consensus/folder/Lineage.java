@@ -1,0 +1,45 @@
+package io.kestrel.consensus.folder;
+
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Where a history came from, if it began when an operator accepted a loss.
+ *
+ * @param base the last entry that it took over from its parent
+ * @param acceptingBoots the processes that accepted the loss. They are older than the history, so have forgotten none of it.
+ */
+public record Lineage(UUID history, UUID parent, LogPoint base, Set<Long> acceptingBoots) {
+    public Lineage {
+        acceptingBoots = Set.copyOf(acceptingBoots);
+    }
+
+    /** Whether the base's log holds all that was committed in a log that ends at {@code last}. */
+    public boolean covers(LogPoint last) {
+        return last.compareTo(base) <= 0;
+    }
+
+    /** A leader with less than the base would overwrite entries that other voters have applied. */
+    public boolean allowsToLead(LogPoint last) {
+        return last.compareTo(base) >= 0;
+    }
+
+    public Encoder writeTo(Encoder out) {
+        out.uuid(history).uuid(parent).number(base.index()).number(base.term()).number(acceptingBoots.size());
+        acceptingBoots.stream().sorted().forEach(out::number);
+        return out;
+    }
+
+    public static Lineage readFrom(Decoder in) {
+        UUID history = in.uuid();
+        UUID parent = in.uuid();
+        LogPoint base = new LogPoint(in.number(), in.number());
+        Set<Long> boots = new HashSet<>();
+        for (long left = in.number(); left > 0; left--) boots.add(in.number());
+        return new Lineage(history, parent, base, boots);
+    }
+}

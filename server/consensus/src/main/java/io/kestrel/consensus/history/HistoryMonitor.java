@@ -1,0 +1,142 @@
+package io.kestrel.consensus.history;
+
+import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.StartupException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Compares histories with the other voters while this one has no leader, and acts on what {@link HistoryView} finds. */
+public final class HistoryMonitor {
+    private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
+    private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
+    private static final int MOST_CALLERS = 64;
+
+    /** The voter that is monitored. */
+    public interface Subject {
+        /** Null while it has no history. It may wait for the disk. */
+        @Nullable
+        HistoryStatus historyStatus(boolean acceptsLoss);
+
+        Voters voters();
+
+        boolean hasLeader();
+    }
+
+    private final Subject subject;
+    private final HistoryFence fence;
+    private final PeerNetwork network;
+    private final Executor pool;
+    private final BlockingQueue<HistoryStatus> callers = new ArrayBlockingQueue<>(MOST_CALLERS);
+    private volatile boolean acceptsLoss;
+    private volatile boolean lacksBase;
+    private volatile boolean stopped;
+    private boolean hadLeader = true;
+    private long lastAtHomeNanos = System.nanoTime();
+
+    public HistoryMonitor(Subject subject, HistoryFence fence, PeerNetwork network, Executor pool) {
+        this.subject = subject;
+        this.fence = fence;
+        this.network = network;
+        this.pool = pool;
+    }
+
+    /** At most one of the two is called, and only once. */
+    public void start(Consumer<HistoryChange> onChange, Consumer<Throwable> onFatal) {
+        network.serve(ConsensusServices.HISTORY, request -> {
+            var _ = callers.offer(HistoryStatus.parse(request));
+            return CompletableFuture.supplyAsync(this::answer, pool);
+        });
+        Thread.ofPlatform().daemon().name(network.self().id() + "-history").start(() -> {
+            try {
+                awaitChange().ifPresent(onChange);
+            } catch (RuntimeException | Error e) {
+                if (!stopped) onFatal.accept(e);
+            }
+        });
+    }
+
+    /** It holds until this node has a leader again, in the old history or in a new one. */
+    public void acceptLoss() {
+        acceptsLoss = true;
+    }
+
+    /** What a node that has no leader is waiting for, if that is to do with a change of history. */
+    public @Nullable String waitingFor() {
+        if (acceptsLoss) {
+            return "a majority of the voters to be vouched for, so that a new history can begin. It has been told to accept a "
+                    + "loss. Run `kestrel member vouch --connect NODE` on each voter that kept its disk, and see docs/membership.md.";
+        }
+        return lacksBase
+                ? "the voter whose log this history was begun from. Start it. If its disk is gone too, accept that loss as "
+                        + "docs/membership.md describes."
+                : null;
+    }
+
+    public void stop() {
+        stopped = true;
+        network.stopServing(ConsensusServices.HISTORY);
+    }
+
+    private byte[] answer() {
+        if (subject.historyStatus(acceptsLoss) instanceof HistoryStatus own) return own.toBytes();
+        throw new IllegalStateException("this node has no history");
+    }
+
+    private Optional<HistoryChange> awaitChange() {
+        while (!stopped) {
+            try {
+                Optional<HistoryChange> change = round();
+                if (change.isPresent() && !stopped) return change;
+            } catch (DamagedLogException _) {
+                // The end of the log cannot be compared until it has been repaired.
+            }
+            LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
+        }
+        return Optional.empty();
+    }
+
+    /** @throws StartupException if this node must stop */
+    private Optional<HistoryChange> round() {
+        List<HistoryStatus> called = new ArrayList<>();
+        callers.drainTo(called);
+        // An ordinary election is over within a round, and is left alone.
+        boolean hasLeader = subject.hasLeader();
+        boolean led = hasLeader || hadLeader;
+        hadLeader = hasLeader;
+        if (hasLeader) {
+            acceptsLoss = false;
+            lacksBase = false;
+        }
+        HistoryStatus before = subject.historyStatus(acceptsLoss);
+        if (before == null || (led && fence.unknownVoters().isEmpty())) {
+            lastAtHomeNanos = System.nanoTime();
+            return Optional.empty();
+        }
+        Voters voters = subject.voters();
+        List<HistoryStatus> answers = fence.ask(before, led ? List.of() : voters.all(), ASK_LIMIT, _ -> false);
+        if (!(subject.historyStatus(acceptsLoss) instanceof HistoryStatus own)) return Optional.empty();
+
+        lacksBase = own.lacksBase()
+                && answers.stream().noneMatch(peer -> peer.history().equals(own.history()) && !peer.lacksBase());
+        var view = new HistoryView(own, voters, answers, called);
+        if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
+        Optional<StartupException> foreign = fence.foreign(view);
+        if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
+        else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();
+        return led ? Optional.empty() : view.change(UUID::randomUUID);
+    }
+}

@@ -1,0 +1,105 @@
+package io.kestrel.consensus.history;
+
+import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a voter has lately heard of its peers' histories, and what follows from it. No I/O.
+ *
+ * @param answers from the nodes that this one asked, at the addresses that it knows them by
+ * @param callers from the nodes that asked this one. Anyone may call, so they can never stop it.
+ */
+record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers, List<HistoryStatus> callers) {
+    private static final Comparator<HistoryStatus> MOST_COMPLETE_FIRST =
+            Comparator.comparing(HistoryStatus::lastEntry).reversed().thenComparing(HistoryStatus::id);
+
+    /** A new history that this node can enter, or should begin. */
+    Optional<HistoryChange> change(Supplier<UUID> newId) {
+        if (own.hasLeader()) return Optional.empty();
+        // A history that was begun just as the old one found a leader never commits, and nobody should follow it.
+        boolean oldOneGoesOn = fellows().anyMatch(HistoryStatus::hasLeader);
+        return Stream.concat(answers.stream(), callers.stream())
+                .filter(peer -> peer.descendsFrom(own.history()) && (hasCommitted(peer) || !oldOneGoesOn))
+                .max(Comparator.comparing(HistoryView::hasCommitted))
+                .map(peer -> Optional.ofNullable(peer.lineage()).filter(next -> next.covers(own.lastEntry())))
+                .orElseGet(() -> oldOneGoesOn ? Optional.empty() : begin(newId))
+                .map(next -> new HistoryChange(
+                        next,
+                        own.incarnation().standing().trusted()
+                                || next.acceptingBoots()
+                                        .contains(own.incarnation().boot())));
+    }
+
+    /** The history in which the cluster has gone on without entries that this node holds. */
+    Optional<Lineage> givenUpBy() {
+        if (own.hasLeader()) return Optional.empty();
+        return answers.stream()
+                .filter(peer -> voters.contains(peer.id()) && peer.descendsFrom(own.history()) && hasCommitted(peer))
+                .map(peer -> Objects.requireNonNull(peer.lineage()))
+                .filter(next -> !next.covers(own.lastEntry()))
+                .findFirst();
+    }
+
+    /** The history that a majority of {@code group} holds, if this node neither holds it nor can enter it. */
+    Optional<UUID> foreignAmong(Collection<String> group, int groupSize) {
+        List<UUID> foreign = answers.stream()
+                .filter(peer -> group.contains(peer.id()) && isForeign(peer))
+                .map(HistoryStatus::history)
+                .toList();
+        return foreign.stream()
+                .filter(history -> foreign.stream().filter(history::equals).count() > groupSize / 2)
+                .findFirst();
+    }
+
+    private boolean isForeign(HistoryStatus peer) {
+        if (peer.history().equals(own.history())) return false;
+        boolean mayYetFollow = own.descendsFrom(peer.history()) && !peer.hasLeader();
+        boolean canBeEntered = peer.descendsFrom(own.history())
+                && Objects.requireNonNull(peer.lineage()).covers(own.lastEntry());
+        return !mayYetFollow && !canBeEntered;
+    }
+
+    private Optional<Lineage> begin(Supplier<UUID> newId) {
+        if (!own.canLead() || fellows().anyMatch(peer -> peer.canLead() && MOST_COMPLETE_FIRST.compare(peer, own) < 0))
+            return Optional.empty();
+        List<HistoryStatus> willing = Stream.concat(Stream.of(own), fellows())
+                .filter(voter ->
+                        voter.acceptsLoss() || voter.incarnation().standing().trusted())
+                .filter(voter -> voter.lastEntry().compareTo(own.lastEntry()) <= 0)
+                .toList();
+        Set<Long> accepting = willing.stream()
+                .filter(HistoryStatus::acceptsLoss)
+                .map(voter -> voter.incarnation().boot())
+                .collect(Collectors.toSet());
+        boolean majority = isMajority(willing, voters.current())
+                && (!voters.isChanging() || isMajority(willing, voters.outgoing()));
+        return majority && !accepting.isEmpty()
+                ? Optional.of(new Lineage(newId.get(), own.history(), own.lastEntry(), accepting))
+                : Optional.empty();
+    }
+
+    private Stream<HistoryStatus> fellows() {
+        return answers.stream()
+                .filter(peer -> voters.contains(peer.id()) && peer.history().equals(own.history()));
+    }
+
+    private static boolean isMajority(List<HistoryStatus> some, List<String> group) {
+        return some.stream().filter(voter -> group.contains(voter.id())).count() > group.size() / 2;
+    }
+
+    private static boolean hasCommitted(HistoryStatus peer) {
+        return peer.incarnation().standing() == Standing.CONFIRMED;
+    }
+}

@@ -1,0 +1,192 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Logs that have forked, and clusters of the same name, never pass for each other. */
+class HistoryTest {
+    private static final String[] OLD =
+            IntStream.range(0, 12).mapToObj(i -> "old" + i).toArray(String[]::new);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterThatWasGivenUpStopsAndKeepsItsLog(boolean withALaterTerm) {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("common");
+            cluster.assertAllHold("common");
+            TestNode givenUp = cluster.leader();
+            TestNode wiped = cluster.others(givenUp).getFirst();
+            TestNode stale = cluster.others(givenUp).getLast();
+            UUID old = givenUp.consensus().history();
+            stale.stop();
+            if (withALaterTerm) {
+                Eventually.result(givenUp.consensus().transferLeadership(wiped.id));
+                cluster.leaderAmong(List.of(wiped));
+                Eventually.result(wiped.consensus().transferLeadership(givenUp.id));
+            }
+            cluster.commit(OLD);
+            cluster.await("every entry", () -> givenUp.applied().keys.size() == 1 + OLD.length);
+            cluster.isolate(givenUp);
+            wiped.wipe();
+            List<TestNode> rest = List.of(stale.start(), wiped.start());
+            cluster.await("it to meet the history", () -> wiped.consensus().history() != null);
+
+            Eventually.result(wiped.consensus().vouch(true));
+            cluster.assertNobodyIsConfirmed(rest);
+            Eventually.result(stale.consensus().vouch(false));
+            rest.forEach(TestNode::changeHistory);
+            cluster.commitAmong(rest, "new");
+            cluster.wires.mend();
+
+            cluster.await("it to stop", () -> !givenUp.fatal.isEmpty());
+            assertThat(givenUp.fatal.removeFirst()).hasMessageContainingAll("gave up", "Keep this folder");
+            assertThat(givenUp.stored()).hasSize(1 + OLD.length);
+            givenUp.stop();
+            assertThat(stale.consensus().history())
+                    .isEqualTo(wiped.consensus().history())
+                    .isNotEqualTo(old);
+            cluster.assertAllHold("common", "new");
+        }
+    }
+
+    @Test
+    void aLossIsNotAcceptedWhileThereIsALeader() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode follower = cluster.others(cluster.leader()).getFirst();
+
+            assertThatThrownBy(() -> Eventually.result(follower.consensus().vouch(true)))
+                    .hasMessageContaining("no loss to accept");
+        }
+    }
+
+    @Test
+    void aNodeThatLosesItsIdentityReturnsToTheNewHistory() {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            cluster.commit("lost");
+            TestNode only = cluster.leader();
+            only.stop();
+            TestCluster.delete(only.directory.resolve("log"));
+            Eventually.result(only.start().consensus().vouch(true));
+            only.changeHistory();
+            UUID history = only.consensus().history();
+            only.stop();
+
+            TestCluster.flipByte(only.directory.resolve("identity"), 20);
+
+            assertThat(only.start().consensus().history()).isEqualTo(history);
+        }
+    }
+
+    /** Vouching for a disk that was rolled back forks the log within one history. */
+    @Test
+    void aFollowerOnAnotherForkAcknowledgesNothingThatItDoesNotStore() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode forked = cluster.leader();
+            List<TestNode> rest = cluster.others(forked);
+            Runnable rollBack = cluster.copyDisk(rest.getFirst());
+            rest.getFirst().start();
+            cluster.awaitAllConfirmed();
+            rest.getLast().stop();
+            cluster.commit(OLD);
+            cluster.isolate(forked);
+            rollBack.run();
+            rest.forEach(node -> Eventually.result(node.start().consensus().vouch(false)));
+            cluster.commitAmong(rest, "new");
+            TestNode leader = cluster.leaderAmong(rest);
+            cluster.wires.mend();
+            cluster.await(
+                    "it to follow",
+                    () -> forked.consensus().term() == leader.consensus().term());
+
+            rest.stream().filter(node -> !node.equals(leader)).forEach(TestNode::kill);
+            leader.offer("on one disk");
+
+            Eventually.throughout(
+                    TestCluster.A_WHILE.multipliedBy(2),
+                    () -> assertThat(leader.applied().keys).doesNotContain("on one disk"));
+        }
+    }
+
+    @Test
+    void anotherClusterOnRetiredMachinesStopsNobody() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            List<TestNode> retired = List.copyOf(cluster.nodes);
+            List<TestNode> production = Stream.generate(cluster::newNode)
+                    .limit(3)
+                    .map(TestNode::start)
+                    .toList();
+            for (TestNode node : production)
+                change(cluster, () -> cluster.leader().consensus().addVoter(node.id, node.address));
+            for (TestNode node : retired) {
+                change(cluster, () -> cluster.leader().consensus().removeVoter(node.id));
+                node.wipe();
+            }
+            production.forEach(TestNode::stop);
+            retired.forEach(TestNode::start);
+            Eventually.result(retired.getFirst().consensus().found());
+
+            for (TestNode node : production)
+                Consensus.checkFolder(cluster.options(node.start().directory), node.network());
+            cluster.commitAmong(production, "after");
+
+            Eventually.throughout(
+                    Duration.ofSeconds(3), () -> assertThat(cluster.nodes).allMatch(node -> node.fatal.isEmpty()));
+
+            TestNode wiped = production.getLast();
+            wiped.wipe();
+            wiped.start();
+            cluster.await(
+                    "it to find its own cluster", () -> wiped.applied().keys.contains("after"));
+        }
+    }
+
+    @Test
+    void aFounderThatOnceVotedAloneDoesNotElectItselfAfterLosingItsLog() throws IOException {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            TestNode founder = cluster.leader();
+            for (int i = 0; i < 2; i++) {
+                TestNode added = cluster.newNode().start();
+                change(cluster, () -> founder.consensus().addVoter(added.id, added.address));
+            }
+            cluster.commit("sold");
+            cluster.assertAllHold("sold");
+            founder.stop();
+            TestCluster.delete(founder.directory.resolve("log"));
+            Files.delete(founder.directory.resolve("checkpoint-a"));
+            Files.deleteIfExists(founder.directory.resolve("checkpoint-b"));
+
+            cluster.isolate(founder);
+            founder.start();
+
+            cluster.assertNobodyIsConfirmed(List.of(founder));
+            cluster.wires.mend();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("sold");
+        }
+    }
+
+    /** Repeats it, as the command line does. */
+    private static void change(TestCluster cluster, Supplier<CompletableFuture<Void>> order) {
+        cluster.await(
+                "a change of voters",
+                () -> order.get().handle((_, failure) -> failure == null).join());
+    }
+}

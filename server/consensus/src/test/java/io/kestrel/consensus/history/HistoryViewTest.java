@@ -1,0 +1,100 @@
+package io.kestrel.consensus.history;
+
+import static io.kestrel.consensus.rejoin.Standing.CONFIRMED;
+import static io.kestrel.consensus.rejoin.Standing.LOST_DATA;
+import static io.kestrel.consensus.rejoin.Standing.UNCONFIRMED;
+import static io.kestrel.consensus.rejoin.Standing.VOUCHED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class HistoryViewTest {
+    private static final UUID OLD = new UUID(0, 1);
+    private static final UUID NEW = new UUID(0, 2);
+    private static final Voters THREE = Voters.of(List.of("n1", "n2", "n3"));
+    private static final Lineage LINEAGE = new Lineage(NEW, OLD, new LogPoint(10, 2), Set.of(2L));
+
+    @Test
+    void theMostCompleteLogBeginsTheNewHistoryOnceAMajorityIsWilling() {
+        HistoryStatus survivor = inOld(1, VOUCHED, 10, false);
+        HistoryStatus accepting = inOld(2, LOST_DATA, 0, true);
+
+        assertThat(changeOf(survivor, accepting)).contains(new HistoryChange(LINEAGE, true));
+        assertThat(changeOf(accepting, survivor)).as("it holds less").isEmpty();
+        assertThat(changeOf(survivor, accepting, inOld(3, UNCONFIRMED, 11, false)))
+                .as("n3 holds more")
+                .isEmpty();
+        assertThat(changeOf(inOld(1, UNCONFIRMED, 10, false), accepting))
+                .as("no majority")
+                .isEmpty();
+        assertThat(changeOf(survivor, inOld(2, VOUCHED, 3, false)))
+                .as("nobody accepts a loss")
+                .isEmpty();
+        assertThat(changeOf(survivor, inOld(4, LOST_DATA, 0, true)))
+                .as("n4 is no voter")
+                .isEmpty();
+    }
+
+    @Test
+    void onlyProcessesOlderThanTheNewHistoryCountInItAtOnce() {
+        HistoryStatus first = inNew(1, VOUCHED);
+
+        assertThat(changeOf(inOld(2, LOST_DATA, 0, true), first)).contains(new HistoryChange(LINEAGE, true));
+        assertThat(changeOf(inOld(3, LOST_DATA, 0, true), first)).contains(new HistoryChange(LINEAGE, false));
+        assertThat(changeOf(inOld(3, UNCONFIRMED, 10, false), first)).contains(new HistoryChange(LINEAGE, false));
+    }
+
+    @Test
+    void aLogAheadOfTheBaseIsGivenUpOnlyOnAVotersWordThatTheNewHistoryCommits() {
+        HistoryStatus ahead = inOld(3, CONFIRMED, 11, false);
+
+        assertThat(changeOf(ahead, inNew(1, CONFIRMED))).isEmpty();
+        assertThat(view(ahead, inNew(1, CONFIRMED)).givenUpBy()).contains(LINEAGE);
+        assertThat(view(ahead, inNew(1, VOUCHED)).givenUpBy()).isEmpty();
+        assertThat(view(ahead, inNew(4, CONFIRMED)).givenUpBy()).isEmpty();
+        assertThat(new HistoryView(ahead, THREE, List.of(), List.of(inNew(1, CONFIRMED))).givenUpBy())
+                .isEmpty();
+    }
+
+    @Test
+    void theFirstInANewHistoryIsNotStoppedByThoseThatHaveYetToFollow() {
+        var view = view(inNew(1, VOUCHED), inOld(2, LOST_DATA, 0, true), inOld(3, LOST_DATA, 0, false));
+
+        assertThat(view.foreignAmong(THREE.all(), 3)).isEmpty();
+    }
+
+    @Test
+    void aStatusSurvivesTheWire() {
+        for (HistoryStatus status : List.of(inNew(1, VOUCHED), inOld(2, LOST_DATA, 0, true)))
+            assertThat(HistoryStatus.parse(status.toBytes())).isEqualTo(status);
+    }
+
+    private static Optional<HistoryChange> changeOf(HistoryStatus own, HistoryStatus... peers) {
+        return view(own, peers).change(() -> NEW);
+    }
+
+    private static HistoryView view(HistoryStatus own, HistoryStatus... peers) {
+        return new HistoryView(own, THREE, List.of(peers), List.of());
+    }
+
+    private static HistoryStatus inOld(int node, Standing standing, long lastIndex, boolean acceptsLoss) {
+        var last = new LogPoint(lastIndex, lastIndex == 0 ? 0 : 2);
+        return new HistoryStatus(
+                "n" + node, OLD, null, new Incarnation(node, standing), last, acceptsLoss, false, lastIndex > 0);
+    }
+
+    private static HistoryStatus inNew(int node, Standing standing) {
+        return new HistoryStatus(
+                "n" + node, NEW, LINEAGE, new Incarnation(100 + node, standing), LINEAGE.base(), false, false, true);
+    }
+}
