@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Finds events by tag and type, and appends by idempotency key. One thread adds the log's batches in order; any number
  * ask questions through a {@link #view()}.
  *
- * <p>Recent events are indexed in memory, and reach the files a part at a time. After a crash the index opens at an
+ * <p>Recent events are indexed in memory, and reach the files a memtable at a time. After a crash the index opens at an
  * earlier {@link #head()}, and the caller adds the rest again from the log.
  */
 public final class EventIndex implements AutoCloseable {

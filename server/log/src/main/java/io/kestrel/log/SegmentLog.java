@@ -229,7 +229,7 @@ public final class SegmentLog implements AutoCloseable {
         try {
             room.check();
             mark.settle();
-            catalog.syncSidecars();
+            catalog.syncOffsetIndexes();
             catalog.uncacheOldSegments();
             catalog.segmentDigests.save(catalog::tip);
         } catch (IOException e) {

@@ -69,7 +69,7 @@ class LogRepairTest {
     }
 
     @Test
-    void noFlippedBitOfASidecarLeadsToTheEventOfABatchThatDidNotChain() {
+    void noFlippedBitOfAOffsetIndexLeadsToTheEventOfABatchThatDidNotChain() {
         // Equal sizes put the skipped event exactly 256 bytes before the real one.
         Function<String, List<EncodedAppend>> sale =
                 fan -> List.of(EncodedAppend.of("k", List.of(Event.of("Sold").withData(fan.repeat(94)))));
@@ -84,13 +84,13 @@ class LogRepairTest {
                     new LogEntry(3, 1, LogEntry.Kind.NO_OP, new byte[0])));
         }
         for (int bit : IntStream.range(0, 32).toArray()) {
-            disk.tamper(new Segment(1, 1).sidecar(directory), bytes -> {
+            disk.tamper(new Segment(1, 1).offsetIndex(directory), bytes -> {
                 bytes[bit / 8] ^= (byte) (1 << (bit % 8));
                 return bytes;
             });
             try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
                 assertThat(log.event(1)).isEqualTo(real.event(1));
-                assertThat(log.repair().rebuiltSidecars()).isOne();
+                assertThat(log.repair().rebuiltOffsetIndexes()).isOne();
             }
         }
     }

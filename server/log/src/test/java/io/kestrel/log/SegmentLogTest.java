@@ -44,7 +44,7 @@ class SegmentLogTest {
                 expected.truncateAfter(keep);
                 log.append(expected.grow(restart));
                 expected.assertHeldBy(log);
-                assertThat(log.repair().rebuiltSidecars()).isZero();
+                assertThat(log.repair().rebuiltOffsetIndexes()).isZero();
             }
         }
     }

@@ -94,14 +94,14 @@ class SickDiskTest {
     }
 
     @Test
-    void aPowerLossLeavesNoOldSidecarToRebuild() throws IOException {
+    void aPowerLossLeavesNoOldOffsetIndexToRebuild() throws IOException {
         var log = SegmentLog.openUnwatched(directory, OPTIONS);
         log.append(expected.grow(200));
         log.keepUp();
         disk.losePower();
         try (var restarted = SegmentLog.openUnwatched(directory, OPTIONS)) {
             expected.assertHeldBy(restarted);
-            assertThat(restarted.repair().rebuiltSidecars()).isZero();
+            assertThat(restarted.repair().rebuiltOffsetIndexes()).isZero();
         }
     }
 

@@ -147,10 +147,10 @@ class SwappedSegmentTest {
             for (Segment segment : segments.subList(from, random.nextInt(from, candidates) + 1)) {
                 if (!Files.exists(segment.file(other))) continue;
                 swapped |= copy(String.valueOf(segment.file(other).getFileName()));
-                if (!Files.exists(segment.sidecar(folder))) continue;
+                if (!Files.exists(segment.offsetIndex(folder))) continue;
                 switch (random.nextInt(3)) {
-                    case 0 -> copy(String.valueOf(segment.sidecar(other).getFileName()));
-                    case 1 -> Files.delete(segment.sidecar(folder));
+                    case 0 -> copy(String.valueOf(segment.offsetIndex(other).getFileName()));
+                    case 1 -> Files.delete(segment.offsetIndex(folder));
                     default -> {}
                 }
             }

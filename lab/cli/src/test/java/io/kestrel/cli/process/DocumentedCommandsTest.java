@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DocumentedCommandsTest {
     private static final Set<String> OF_THE_LAUNCHER = Set.of("test", "dist", "jdk", "COMMAND");
     private static final Pattern TAKES_A_SUBCOMMAND = Pattern.compile("\\n(Commands|Scenarios):");
+    private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
     private static final Pattern OPTION = Pattern.compile("--[a-z-]+");
 
     static List<Guide> guides() throws IOException {
@@ -44,6 +46,16 @@ class DocumentedCommandsTest {
     @MethodSource("guides")
     void everyLinkLeadsSomewhere(Guide guide) {
         assertThat(Links.brokenIn(Guide.ROOT.resolve(guide.toString()))).isEmpty();
+    }
+
+    @Test
+    void everyModuleHasAReadmeWhoseLinksLeadSomewhere() {
+        List<Path> readmes = MODULE.matcher(Guide.read(Guide.ROOT.resolve("pom.xml")))
+                .results()
+                .map(module -> Guide.ROOT.resolve(module.group(1)).resolve("README.md"))
+                .toList();
+
+        assertThat(readmes).isNotEmpty().allSatisfy(readme -> assertThat(Links.brokenIn(readme)).isEmpty());
     }
 
     private static void requireKnown(String command) {

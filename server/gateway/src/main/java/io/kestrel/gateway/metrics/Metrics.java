@@ -71,19 +71,19 @@ public final class Metrics {
         }
         histogram(
                 "append_duration_seconds",
-                "From taking an append or a group to its answer, sampled",
+                "Latency of appends and groups inside the node, sampled",
                 "traffic.appendWaits");
         histogram(
                 "read_duration_seconds",
-                "From taking a read to its answer, or to the head of a long one, sampled",
+                "Latency of reads inside the node, sampled; for a streamed read, until its head is known",
                 "traffic.readWaits");
         counter(
                 "requests_shed",
-                "Requests refused unread, since their connection had too much waiting or in flight",
+                "Requests refused by admission control, since their connection had too much waiting or in flight",
                 admission::shed);
         gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
-        gauge("in_flight_bytes", "Held by requests and unwritten answers", admission::bytesInFlight);
-        gauge("append_queue_bytes", "Appends that wait for the sequencer", detail("waitingAppendBytes"));
+        gauge("in_flight_bytes", "Bytes held by requests and unwritten answers", admission::bytesInFlight);
+        gauge("append_queue_bytes", "Bytes of appends that wait for the sequencer", detail("waitingAppendBytes"));
     }
 
     private void addReplication() {
@@ -103,7 +103,7 @@ public final class Metrics {
                 "index_lag_events",
                 "Events that this node has, but has not yet indexed",
                 () -> Math.max(0, head() - figures.number("indexHead")));
-        gauge("replica_lag_events", "How far a read replica is behind", detail("tree.lagEvents"));
+        gauge("replica_lag_events", "Events by which a read replica is behind", detail("tree.lagEvents"));
     }
 
     private void addDiskAndHealing() {
@@ -120,7 +120,7 @@ public final class Metrics {
                 "Times that this node's log differed from the majority's",
                 detail("healing.suffixesSetAside"));
         counter("index_rebuilds", "Times that the index was thrown away", detail("indexRebuilds"));
-        counter("scrubbed_bytes", "Read in search of damage", detail("healing.scrubbedBytes"));
+        counter("scrubbed_bytes", "Bytes read by the scrubber", detail("healing.scrubbedBytes"));
     }
 
     private void addJvm() {
@@ -132,7 +132,7 @@ public final class Metrics {
                         new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(registry));
         if (ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)
-            counter("allocated_bytes", "Allocated on the heap", threads::getTotalThreadAllocatedBytes);
+            counter("allocated_bytes", "Bytes allocated on the heap", threads::getTotalThreadAllocatedBytes);
         // Micrometer's own binder would allocate a report at every collection.
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             counter(

@@ -73,7 +73,7 @@ public record IndexOptions(
         return Math.clamp(memoryBytes >> 12, 64, 1 << 16);
     }
 
-    public long stubBytes() {
+    public long tailCacheBytes() {
         return memoryBytes / 16 * 5;
     }
 

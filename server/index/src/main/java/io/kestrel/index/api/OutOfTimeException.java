@@ -5,6 +5,6 @@ public final class OutOfTimeException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public OutOfTimeException() {
-        super("the question ran out of time", null, false, false);
+        super("the query ran out of time", null, false, false);
     }
 }

@@ -7,15 +7,15 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Spreads one flush over the time that the next part takes to fill. In one go it takes a whole core for seconds, and a
+ * Spreads one flush over the time that the next memtable takes to fill. In one go it takes a whole core for seconds, and a
  * busy node then serves a third less. Only the flusher's own thread ever rests. See journal/overload.md.
  */
 public final class FlushRateLimiter {
     private static final int STEPS_PER_LOOK = 256;
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    /** However slowly the next part fills, a flush works for this share of the time. */
+    /** However slowly the next memtable fills, a flush works for this share of the time. */
     private static final int MOST_RESTS_PER_SLICE = 3;
-    /** It should be over when the next part is this full. */
+    /** It should be over when the next memtable is this full. */
     private static final double DUE_AT = 0.85;
 
     private final Thread flusher = Thread.currentThread();
@@ -39,7 +39,7 @@ public final class FlushRateLimiter {
         this.nextMemtableFull = nextMemtableFull;
     }
 
-    /** So many names are written, or have their stubs brought up to date. */
+    /** So many names are written, or have their summaries brought up to date. */
     public void step(int names) {
         if (!flusher.equals(Thread.currentThread())) return;
         done += names;

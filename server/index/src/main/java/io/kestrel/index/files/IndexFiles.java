@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class IndexFiles {
     /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones.
      *
-     * @param isStub whether it comes from {@link TailCache}, so that what lies before it may not be in sealed blocks
+     * @param isSummary whether it comes from {@link TailCache}, so that what lies before it may not be in sealed blocks
      */
-    public record Tail(Name term, PostingBlock block, long completeThrough, boolean isStub) {}
+    public record Tail(Name term, PostingBlock block, long completeThrough, boolean isSummary) {}
 
     private static final byte[] ABSENT = {};
 
@@ -53,13 +53,13 @@ public final class IndexFiles {
                 options.termBloomFilterBytes(),
                 checkpoint == null ? 0 : checkpoint.head().position() - originPosition);
         this.tailCache = new TailCache(
-                options.stubBytes(),
+                options.tailCacheBytes(),
                 checkpoint == null ? originPosition : checkpoint.head().position());
     }
 
-    /** Like {@link #tail}, but it may be only a stub. */
+    /** Like {@link #tail}, but it may be only a summary. */
     public Tail endOfTail(Name term, Layers layers) {
-        if (tailCache.get(term, layers.flushedThrough()) instanceof Tail stub) return stub;
+        if (tailCache.get(term, layers.flushedThrough()) instanceof Tail summary) return summary;
         if (!termBloomFilter.mayHold(term)) return new Tail(term, PostingBlock.EMPTY, layers.flushedThrough(), false);
         Tail tail = tail(term, layers);
         tailCache.offer(tail);

@@ -10,9 +10,9 @@ import io.kestrel.index.memtable.Memtable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The very end of each active term's tail: its counts by type and its last two postings, in about 40 bytes. That answers
+ * A summary of each active term's tail: its counts by type and its last two postings, in about 40 bytes. That answers
  * "how many?" and "which is the latest?" with one load from memory, where the files would take a look-up in each of a dozen
- * runs. It is only a cache, but it is never stale: a flush brings every stub up to date before readers hear of that flush.
+ * runs. It is only a cache, but it is never stale: a flush brings every summary up to date before readers hear of that flush.
  */
 public final class TailCache {
     /** A read of the latest event asks for one more, to tell whether it was cut short. */
@@ -27,7 +27,7 @@ public final class TailCache {
     @SuppressWarnings("unused")
     private long touched;
 
-    /** The end of the newest flush that has begun to update the stubs. */
+    /** The end of the newest flush that has begun to update the summaries. */
     private volatile long updatingThrough;
 
     private volatile boolean used;
@@ -42,22 +42,22 @@ public final class TailCache {
     Tail get(Name term, long flushedThrough) {
         byte[] value = buckets.get(term);
         if (value == null) return null;
-        PostingBlock stub = PostingBlock.decode(value, false);
-        return new Tail(term, stub, Math.max(flushedThrough, stub.newest()), true);
+        PostingBlock summary = PostingBlock.decode(value, false);
+        return new Tail(term, summary, Math.max(flushedThrough, summary.newest()), true);
     }
 
-    /** Takes a stub from a tail that has just been read, unless a flush that the tail lacks may have passed it by. */
+    /** Takes a summary from a tail that has just been read, unless a flush that the tail lacks may have passed it by. */
     void offer(Tail tail) {
         long through = tail.completeThrough();
         PostingBlock block = tail.block().cutAfter(through);
         if (through != updatingThrough || block.size() == 0) return;
-        byte[] stub = block.shortened(PostingBlock.EMPTY, POSTINGS).encode(new Varints.Writer());
+        byte[] summary = block.shortened(PostingBlock.EMPTY, POSTINGS).encode(new Varints.Writer());
         if (!used) used = true;
-        buckets.update(tail.term(), old -> through == updatingThrough ? stub : old);
+        buckets.update(tail.term(), old -> through == updatingThrough ? summary : old);
     }
 
     /**
-     * Must come before {@code seen} and the readers hear of the part's flush.
+     * Must come before {@code seen} and the readers hear of the memtable's flush.
      *
      * @param startsTailCache whether terms that are new get one
      */
@@ -87,8 +87,8 @@ public final class TailCache {
     private void extend(Name term, PostingRun run, boolean isNew, Varints.Writer out) {
         buckets.update(term, old -> {
             if (old == null && !isNew) return null;
-            PostingBlock stub = old == null ? PostingBlock.EMPTY : PostingBlock.decode(old, false);
-            return stub.shortened(run, POSTINGS).encode(out);
+            PostingBlock summary = old == null ? PostingBlock.EMPTY : PostingBlock.decode(old, false);
+            return summary.shortened(run, POSTINGS).encode(out);
         });
     }
 }

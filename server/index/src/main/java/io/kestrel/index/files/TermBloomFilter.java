@@ -43,7 +43,7 @@ public final class TermBloomFilter {
         return filter.length == 0 ? 0 : filter[wordOf(term.hash, filter)];
     }
 
-    /** Must come before readers hear of the part's flush. */
+    /** Must come before readers hear of the memtable's flush. */
     public void addAll(NameTable names) {
         for (int number = 0; number < names.size() && words.length > 0; number++) add(names.hash(number));
     }

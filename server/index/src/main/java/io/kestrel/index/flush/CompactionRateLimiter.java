@@ -15,7 +15,7 @@ final class CompactionRateLimiter {
     private static final int MOST_DOUBLINGS = 5;
     private static final int QUIET_DOUBLINGS = 3;
 
-    /** A node that takes longer than this to fill a part has time to spare. */
+    /** A node that takes longer than this to fill a memtable has time to spare. */
     private static final Duration QUIET = Duration.ofSeconds(20);
 
     private final long busyBytesPerSecond;

@@ -26,7 +26,7 @@ import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves frozen parts into the files, oldest first, each in one atomic step with its checkpoint. In between, it sweeps. */
+/** Moves immutable memtables into the files, oldest first, each in one atomic step with its checkpoint. In between, it compacts tails. */
 public final class Flusher {
     private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
     private static final Duration IDLE_WAIT = Duration.ofMillis(250);
@@ -113,7 +113,7 @@ public final class Flusher {
         }
     }
 
-    /** Flushes the oldest frozen part, if there is one that the log has synced, and says whether it did. */
+    /** Flushes the oldest immutable memtable, if there is one that the log has synced, and says whether it did. */
     public boolean flushOne(RandomGenerator random) {
         return flushOne(random, database::ingest);
     }
@@ -129,7 +129,7 @@ public final class Flusher {
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
-            // This read may fail and be retried, so it comes before the stubs, which must count each part once.
+            // This read may fail and be retried, so it comes before the summaries, which must count each memtable once.
             RecentKeyFilter horizon = horizonAfter(frozen.memtable());
             // A node that is far behind has no readers, and no time to prepare for them.
             files.tailCache.update(frozen, files.termBloomFilter, memory.memtablesToFlush() == 1, spread);
@@ -177,7 +177,7 @@ public final class Flusher {
         });
     }
 
-    /** Blocks until the frozen parts are in the files and no sweep is due. Sweeps take no rests meanwhile. */
+    /** Blocks until the immutable memtables are in the files and no sweep is due. Sweeps take no rests meanwhile. */
     public void settle() {
         settling = true;
         while (thread.isAlive()
@@ -228,7 +228,7 @@ public final class Flusher {
     }
 
     private RecentKeyFilter horizonAfter(Memtable memtable) {
-        // The median of the part's last keys is "now" by the clients' clocks, whatever ours says and a few of theirs
+        // The median of the memtable's last keys is "now" by the clients' clocks, whatever ours says and a few of theirs
         // say.
         long[] times = IntStream.range(Math.max(0, memtable.keys.size() - KEY_TIME_SAMPLE), memtable.keys.size())
                 .mapToLong(number -> KeyNames.time(memtable.keys.name(number), 0))

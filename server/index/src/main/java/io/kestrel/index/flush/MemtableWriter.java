@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
-/** Writes a frozen part as sorted files, ready to be ingested together. */
+/** Writes an immutable memtable as sorted files, ready to be ingested together. */
 public final class MemtableWriter implements AutoCloseable {
     /** In a hurry, this many times as many threads read tails as write files. */
     private static final int READERS_PER_THREAD = 4;
@@ -40,7 +40,7 @@ public final class MemtableWriter implements AutoCloseable {
     private final TypeCodes typeCodes;
     private final int blockPostings;
     private final int threads;
-    /** Writing is shared between threads only for a part with many terms. */
+    /** Writing is shared between threads only for a memtable with many terms. */
     private final long termsPerSlice;
 
     private final @Nullable ExecutorService helpers;
@@ -59,9 +59,9 @@ public final class MemtableWriter implements AutoCloseable {
     }
 
     /**
-     * Returns the files' paths. Every earlier part must have been ingested, since tails are read from the files.
+     * Returns the files' paths. Every earlier memtable must have been ingested, since tails are read from the files.
      *
-     * @param hurry whether other parts are waiting for this one
+     * @param hurry whether other memtables are waiting for this one
      * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
      */
     List<String> write(ImmutableMemtable frozen, RandomGenerator random, boolean hurry, FlushRateLimiter pace)

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where each position is to be found, at one moment. The parts hold everything after {@link #memoryStart()}, and the
+ * Where each position is to be found, at one moment. The memtables hold everything after {@link #memoryStart()}, and the
  * files hold everything through {@code flushedThrough}, which is no earlier. A question picks one position in that
- * overlap, and asks the files up to it and the parts beyond it; so nothing is missed or counted twice.
+ * overlap, and asks the files up to it and the memtables beyond it; so nothing is missed or counted twice.
  *
  * @param memtables oldest first; the last is being written
  * @param keyHorizon speaks of the keys at or before {@link #memoryStart()}
@@ -18,7 +18,7 @@ public record Layers(List<Memtable> memtables, long flushedThrough, RecentKeyFil
         return memtables.getFirst().after;
     }
 
-    /** The index of the part that covers a position after {@link #memoryStart()}. */
+    /** The index of the memtable that covers a position after {@link #memoryStart()}. */
     public int memtableAt(long position) {
         int index = memtables.size() - 1;
         while (memtables.get(index).after >= position) index--;
@@ -40,7 +40,7 @@ public record Layers(List<Memtable> memtables, long flushedThrough, RecentKeyFil
     Layers withoutOldestMemtable(RecentKeyFilter newHorizon) {
         check(
                 endOf(0) <= flushedThrough,
-                "the part that ends at %d is needed: the files end at %d",
+                "the memtable that ends at %d is needed: the files end at %d",
                 endOf(0),
                 flushedThrough);
         return new Layers(List.copyOf(memtables.subList(1, memtables.size())), flushedThrough, newHorizon);

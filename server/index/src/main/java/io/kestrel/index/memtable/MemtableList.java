@@ -17,12 +17,12 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts in memory, through their life: written, frozen, flushed, kept a while for speed, dropped. The writer and the
+ * The memtables in memory, through their life: written, frozen, flushed, kept a while for speed, dropped. The writer and the
  * flusher take the lock. Readers take none: they read {@link #head()}, and then {@link #layers()}.
  */
 public final class MemtableList {
     private static final int MAX_UNFLUSHED_MEMTABLES = 4;
-    /** Bounds the probes of a question when parts are small, as they are when age freezes them. */
+    /** Bounds the probes of a question when memtables are small, as they are when age freezes them. */
     private static final int MAX_MEMTABLES = 12;
 
     private final IndexOptions options;
@@ -33,7 +33,7 @@ public final class MemtableList {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final Deque<ImmutableMemtable> unflushed = new ArrayDeque<>();
-    /** For each flushed part still in memory, oldest first: the horizon that applies once it is dropped. */
+    /** For each flushed memtable still in memory, oldest first: the horizon that applies once it is dropped. */
     private final Deque<RecentKeyFilter> horizons = new ArrayDeque<>();
 
     private Memtable active;
@@ -116,12 +116,12 @@ public final class MemtableList {
         return memtablesToFlush() < MAX_UNFLUSHED_MEMTABLES;
     }
 
-    /** How full the part that is being written is, from 0 to 1. It may be a little out of date. */
+    /** How full the memtable that is being written is, from 0 to 1. It may be a little out of date. */
     public double activeFull() {
         return activeFull;
     }
 
-    /** How many frozen parts are not in the files. */
+    /** How many immutable memtables are not in the files. */
     public int memtablesToFlush() {
         Layers now = layers;
         return now.memtables().size() - 1 - now.memtableAt(now.flushedThrough() + 1);
@@ -141,7 +141,7 @@ public final class MemtableList {
         changed.signalAll();
     }
 
-    /** The oldest part that is not in the files, waiting a while for one. The active part counts once it is old. */
+    /** The oldest memtable that is not in the files, waiting a while for one. The active memtable counts once it is old. */
     public @Nullable ImmutableMemtable nextToFlush(Duration patience) {
         lock.lock();
         try {
@@ -155,7 +155,7 @@ public final class MemtableList {
         }
     }
 
-    /** The part that {@link #nextToFlush} gave is now in the files, and readers of the files can see it. */
+    /** The memtable that {@link #nextToFlush} gave is now in the files, and readers of the files can see it. */
     public void flushed(RecentKeyFilter horizon) {
         lock.lock();
         try {
@@ -172,7 +172,7 @@ public final class MemtableList {
         while (!horizons.isEmpty()
                 && (layers.memtables().size() > MAX_MEMTABLES
                         || heapBytes()
-                                > options.memoryBytes() - options.termBloomFilterBytes() - options.stubBytes())) {
+                                > options.memoryBytes() - options.termBloomFilterBytes() - options.tailCacheBytes())) {
             layers = layers.withoutOldestMemtable(horizons.remove());
         }
     }

@@ -5,7 +5,7 @@ import io.kestrel.index.encoding.TypeCodes;
 
 /** A name's postings in one {@link Memtable}. Each is an int: the distance from {@code after}, then the type code. */
 public record MemtableRun(long after, long through, int[] pool, int start, int size) implements PostingRun {
-    /** The most events that one part can hold. */
+    /** The most events that one memtable can hold. */
     static final int MAX_DISTANCE = (1 << (Integer.SIZE - TypeCodes.BITS)) - 1;
 
     static int posting(long distance, int typeCode) {

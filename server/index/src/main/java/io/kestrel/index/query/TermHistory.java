@@ -66,10 +66,10 @@ final class TermHistory {
         return position > newest.after() ? newest : files.sealedBlock(term, position);
     }
 
-    /** The stub if there is one that covers this position, and otherwise the whole tail. */
+    /** The summary if there is one that covers this position, and otherwise the whole tail. */
     private Tail tailFor(long position) {
         if (end == null) end = files.endOfTail(term, layers);
-        if (!end.isStub() || position > end.block().after()) return end;
+        if (!end.isSummary() || position > end.block().after()) return end;
         if (whole == null) whole = files.tail(term, layers);
         return whole;
     }

@@ -24,7 +24,7 @@ class TailCacheTest {
     private static final Name FAN = Name.tag("fan:ada");
 
     @Test
-    void aTailThatWasReadBeforeAFlushLeavesNoStubAfterIt() {
+    void aTailThatWasReadBeforeAFlushLeavesNoSummaryAfterIt() {
         var tailCache = new TailCache(1 << 10, 10);
         var tail = new Tail(
                 FAN, PostingBlock.EMPTY.shortened(memtableWithFanAt(0, 7).run(0, 10), 2), 10, false);

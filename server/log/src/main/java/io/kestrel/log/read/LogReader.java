@@ -50,7 +50,7 @@ public final class LogReader {
     public enum Proof {
         /** For all that a client may be given. */
         REQUIRED,
-        /** Waived while the segment's seal is out of reach: it takes a running replica to bring it within reach. */
+        /** Waived while the segment's digest is out of reach: it takes a running replica to bring it within reach. */
         IF_POSSIBLE,
         NONE
     }
@@ -202,7 +202,7 @@ public final class LogReader {
         }
     }
 
-    /** Rules out a race with a truncation or repair, a missing seal and a bad sidecar before it calls the segment damaged. */
+    /** Rules out a race with a truncation or repair, a missing digest and a bad offset index before it calls the segment damaged. */
     private <T> T readCarefully(By by, long wanted, Proof proof, Attempt<T> attempt) throws IOException {
         catalog.rewriting.lock();
         try {
@@ -224,7 +224,7 @@ public final class LogReader {
         }
     }
 
-    /** A table that was made before the seal was known gets a second chance, unless the segment awaits repair. */
+    /** A table that was made before the digest was known gets a second chance, unless the segment awaits repair. */
     private boolean needsScan(SegmentCatalog.Span span, boolean proven) {
         SegmentTable table = catalog.tableInMemory(span.segment());
         return table == null || (proven && !table.isProven() && !damage.has(span.segment()));
@@ -240,17 +240,17 @@ public final class LogReader {
         var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {});
         catalog.remember(scan.table());
         damage.note(scan);
-        mendSidecar(scan);
+        mendOffsetIndex(scan);
     }
 
-    public void mendSidecar(SegmentScan scan) throws IOException {
+    public void mendOffsetIndex(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
-        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesSidecar(catalog.directory)) {
+        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesOffsetIndex(catalog.directory)) {
             // A new file also leaves any bad sector behind.
-            Files.deleteIfExists(segment.sidecar(catalog.directory));
-            if (catalog.writeSidecar(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
-                damage.sidecarRebuilt();
-                LOG.warn("{} was missing or damaged, and has been rebuilt", segment.sidecar(catalog.directory));
+            Files.deleteIfExists(segment.offsetIndex(catalog.directory));
+            if (catalog.writeOffsetIndex(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
+                damage.offsetIndexRebuilt();
+                LOG.warn("{} was missing or damaged, and has been rebuilt", segment.offsetIndex(catalog.directory));
             }
         }
         // What is open may be a file that has been replaced since.
@@ -264,9 +264,9 @@ public final class LogReader {
         if (table != null && !proven) return new Offsets.Unverified(table);
         if (!(span.next() instanceof Segment next)) return null;
         if (!proven)
-            return new Offsets.Unverified(new OffsetIndexFile(catalog.files.sidecar(segment), segment, next, 0));
-        return catalog.segmentDigests.at(next.firstIndex() - 1) instanceof Long seal
-                ? new OffsetIndexFile(catalog.files.sidecar(segment), segment, next, seal)
+            return new Offsets.Unverified(new OffsetIndexFile(catalog.files.offsetIndex(segment), segment, next, 0));
+        return catalog.segmentDigests.at(next.firstIndex() - 1) instanceof Long segmentDigest
+                ? new OffsetIndexFile(catalog.files.offsetIndex(segment), segment, next, segmentDigest)
                 : null;
     }
 

@@ -47,18 +47,18 @@ public final class SegmentDigestResolver {
         }
     }
 
-    /** Returns whether the segment is the last or has its seal now. If not, what is in the way has been reported. */
+    /** Returns whether the segment is the last or has its digest now. If not, what is in the way has been reported. */
     public boolean reach(SegmentCatalog.Span span) {
-        if (catalog.isSealKnown(span)) return true;
+        if (catalog.isSegmentDigestKnown(span)) return true;
         catalog.rewriting.lock();
         try {
             Deque<Segment> later = new ArrayDeque<>();
-            for (SegmentCatalog.Span at = span; !catalog.isSealKnown(at) && at.next() instanceof Segment next; ) {
+            for (SegmentCatalog.Span at = span; !catalog.isSegmentDigestKnown(at) && at.next() instanceof Segment next; ) {
                 later.push(next);
                 at = catalog.ofIndex(next.firstIndex());
             }
-            while (!catalog.isSealKnown(span) && later.poll() instanceof Segment next) {
-                if (!sealTheOneBefore(next)) return false;
+            while (!catalog.isSegmentDigestKnown(span) && later.poll() instanceof Segment next) {
+                if (!segmentDigestTheOneBefore(next)) return false;
             }
             return true;
         } finally {
@@ -66,28 +66,28 @@ public final class SegmentDigestResolver {
         }
     }
 
-    private boolean sealTheOneBefore(Segment next) {
+    private boolean segmentDigestTheOneBefore(Segment next) {
         long index = next.firstIndex() - 1;
         if (catalog.segmentDigests.at(index) != null) return true;
-        long seal;
+        long segmentDigest;
         try {
-            seal = reader.record(next.firstIndex(), LogReader.Proof.REQUIRED).sealBefore();
+            segmentDigest = reader.record(next.firstIndex(), LogReader.Proof.REQUIRED).segmentDigestBefore();
         } catch (DamagedLogException beingRepaired) {
             return false;
         }
-        if (catalog.segmentDigests.confirm(index, seal)) return true;
-        if (endsOtherwise(index, seal)) {
+        if (catalog.segmentDigests.confirm(index, segmentDigest)) return true;
+        if (endsOtherwise(index, segmentDigest)) {
             // One word against another: only the other replicas can say which side is ours.
             damage.noteBreak(next.firstIndex());
             return false;
         }
-        catalog.segmentDigests.add(index, seal);
+        catalog.segmentDigests.add(index, segmentDigest);
         return true;
     }
 
-    private boolean endsOtherwise(long index, long seal) {
+    private boolean endsOtherwise(long index, long segmentDigest) {
         try {
-            return SegmentDigests.of(reader.header(index, LogReader.Proof.NONE).chain()) != seal;
+            return SegmentDigests.of(reader.header(index, LogReader.Proof.NONE).chain()) != segmentDigest;
         } catch (DamagedLogException beingRepaired) {
             return false;
         }

@@ -73,16 +73,16 @@ public final class LogRepair {
         return damage.brokenAtIndex();
     }
 
-    public long rebuiltSidecars() {
-        return damage.rebuiltSidecars();
+    public long rebuiltOffsetIndexes() {
+        return damage.rebuiltOffsetIndexes();
     }
 
-    /** Writes the file of seals again if it has been damaged, and says so. */
+    /** Writes the file of digests again if it has been damaged, and says so. */
     public Optional<String> mendSegmentDigests() {
         return catalog.segmentDigests.mend();
     }
 
-    /** Checks the segment that holds {@code index} and mends its sidecar. {@code onBytesRead} may block to slow it. */
+    /** Checks the segment that holds {@code index} and mends its offset index. {@code onBytesRead} may block to slow it. */
     public Scrubbed scrub(long index, LongConsumer onBytesRead) {
         Inspection found = inspect(index, onBytesRead);
         long damaged = found.scan().holes().stream()
@@ -209,7 +209,7 @@ public final class LogRepair {
     private void adoptOffsets(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
         if (catalog.tableInMemory(segment) != null) catalog.remember(scan.table());
-        reader.mendSidecar(scan);
+        reader.mendOffsetIndex(scan);
     }
 
     /** What lies before a hole. */

@@ -105,12 +105,12 @@ public final class TailRecovery {
         long cutBytes = 0;
         for (Segment segment : dropped) {
             cutBytes += setAside(segment.file(directory), 0);
-            Files.deleteIfExists(segment.sidecar(directory));
+            Files.deleteIfExists(segment.offsetIndex(directory));
             Files.deleteIfExists(segment.file(directory));
             Disk.syncDirectory(directory);
         }
         cutBytes += setAside(file, endOffset);
-        Files.deleteIfExists(table.segment().sidecar(directory));
+        Files.deleteIfExists(table.segment().offsetIndex(directory));
         try (var channel = Disk.openForWriting(file)) {
             channel.truncate(endOffset);
             if (tip.index() > syncedThrough) Disk.unlessFull(() -> writeAgain(channel, table.entry(syncedThrough + 1)));

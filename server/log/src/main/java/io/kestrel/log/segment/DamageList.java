@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The segments in which damage has been seen and not yet repaired, by first index. */
 public final class DamageList {
     private final ConcurrentSkipListSet<Long> segments = new ConcurrentSkipListSet<>();
-    private final AtomicLong rebuiltSidecars = new AtomicLong();
+    private final AtomicLong rebuiltOffsetIndexes = new AtomicLong();
     private volatile long brokenAtIndex;
     private volatile Runnable listener = () -> {};
 
@@ -50,11 +50,11 @@ public final class DamageList {
         return List.copyOf(segments);
     }
 
-    public void sidecarRebuilt() {
-        rebuiltSidecars.incrementAndGet();
+    public void offsetIndexRebuilt() {
+        rebuiltOffsetIndexes.incrementAndGet();
     }
 
-    public long rebuiltSidecars() {
-        return rebuiltSidecars.get();
+    public long rebuiltOffsetIndexes() {
+        return rebuiltOffsetIndexes.get();
     }
 }

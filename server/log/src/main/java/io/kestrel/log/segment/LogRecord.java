@@ -42,7 +42,7 @@ public record LogRecord(
     }
 
     /** Of the chain that this record follows. */
-    public long sealBefore() {
+    public long segmentDigestBefore() {
         return batch == null
                 ? SegmentDigests.of(header.chain())
                 : SegmentDigests.of(batch.firstPosition() - 1, batch.previousHash());

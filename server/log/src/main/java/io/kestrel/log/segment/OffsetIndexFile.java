@@ -8,10 +8,10 @@ import java.util.Arrays;
 
 /**
  * A finished segment's offsets on disk: {@code offset:4 checksum:4} for each event, then {@code offset:4 eventsThrough:4
- * digest:4} for each entry. Checksums and digests are masked with the segment's {@linkplain SegmentDigests seal}, so another log's
- * sidecar vouches for nothing. It needs no checksum or version of its own, because one that misleads is rebuilt.
+ * digest:4} for each entry. Checksums and digests are masked with the segment's {@linkplain SegmentDigests digest}, so another log's
+ * offset index vouches for nothing. It needs no checksum or version of its own, because one that misleads is rebuilt.
  */
-public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, long seal) implements Offsets {
+public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, long segmentDigest) implements Offsets {
     static final int EVENT_BYTES = 8;
     static final int ENTRY_BYTES = 12;
 
@@ -22,7 +22,7 @@ public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, l
 
     @Override
     public boolean vouchesFor(RecordHeader header) throws IOException {
-        return intAt(entryAt(header.index()) + 2 * Integer.BYTES) == mask(header.digest(), seal);
+        return intAt(entryAt(header.index()) + 2 * Integer.BYTES) == mask(header.digest(), segmentDigest);
     }
 
     @Override
@@ -31,7 +31,7 @@ public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, l
         return new Extent(
                 Bytes.getInt(bytes, 0),
                 Bytes.getInt(bytes, EVENT_BYTES),
-                mask(Bytes.getInt(bytes, Integer.BYTES), seal));
+                mask(Bytes.getInt(bytes, Integer.BYTES), segmentDigest));
     }
 
     @Override
@@ -48,8 +48,8 @@ public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, l
     }
 
     /** Its own inverse. */
-    static int mask(int checksum, long seal) {
-        return checksum ^ Long.hashCode(seal);
+    static int mask(int checksum, long segmentDigest) {
+        return checksum ^ Long.hashCode(segmentDigest);
     }
 
     private long entryAt(long index) {

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * who then simply asks again: that is rare, and spares every read a reference count.
  */
 public final class OpenFiles implements Closeable {
-    private record Key(Segment segment, boolean sidecar) {}
+    private record Key(Segment segment, boolean offsetIndex) {}
 
     private final Path directory;
     private final int capacity;
@@ -30,7 +30,7 @@ public final class OpenFiles implements Closeable {
         return get(new Key(segment, false));
     }
 
-    public FileChannel sidecar(Segment segment) throws IOException {
+    public FileChannel offsetIndex(Segment segment) throws IOException {
         return get(new Key(segment, true));
     }
 
@@ -56,7 +56,7 @@ public final class OpenFiles implements Closeable {
         FileChannel channel = open.get(key);
         if (channel != null && channel.isOpen()) return channel;
         channel = FileChannel.open(
-                key.sidecar() ? key.segment().sidecar(directory) : key.segment().file(directory));
+                key.offsetIndex() ? key.segment().offsetIndex(directory) : key.segment().file(directory));
         open.put(key, channel);
         oldestFirst.addLast(key);
         if (oldestFirst.size() > capacity) close(oldestFirst.getFirst());

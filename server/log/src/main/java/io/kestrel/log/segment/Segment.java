@@ -24,7 +24,7 @@ public record Segment(long firstIndex, long firstPosition) {
         return directory.resolve(stem() + ".log");
     }
 
-    public Path sidecar(Path directory) {
+    public Path offsetIndex(Path directory) {
         return directory.resolve(stem() + ".offsets");
     }
 

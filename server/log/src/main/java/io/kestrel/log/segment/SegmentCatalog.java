@@ -40,7 +40,7 @@ public final class SegmentCatalog {
     private volatile SegmentTable tail;
     private volatile List<SegmentTable> recent = List.of();
     private volatile Fingerprint tip;
-    private final Queue<Segment> unsyncedSidecars = new ConcurrentLinkedQueue<>();
+    private final Queue<Segment> unsyncedOffsetIndexes = new ConcurrentLinkedQueue<>();
     private final Queue<Segment> notWorthCaching = new ConcurrentLinkedQueue<>();
     private final AtomicLong truncations = new AtomicLong();
 
@@ -101,7 +101,7 @@ public final class SegmentCatalog {
     }
 
     /** The last segment needs none. */
-    public boolean isSealKnown(Span span) {
+    public boolean isSegmentDigestKnown(Span span) {
         return !(span.next() instanceof Segment next) || segmentDigests.at(next.firstIndex() - 1) != null;
     }
 
@@ -155,22 +155,22 @@ public final class SegmentCatalog {
         recent = List.of();
     }
 
-    /** Returns false on a full disk: a sidecar can always be made later. */
-    public boolean writeSidecar(SegmentTable table, ChainHead end) throws IOException {
-        byte[] bytes = table.toSidecar(SegmentDigests.of(end));
+    /** Returns false on a full disk: an offset index can always be made later. */
+    public boolean writeOffsetIndex(SegmentTable table, ChainHead end) throws IOException {
+        byte[] bytes = table.toOffsetIndex(SegmentDigests.of(end));
         return Disk.unlessFull(() -> {
-            try (var file = Disk.openForWriting(table.segment().sidecar(directory))) {
+            try (var file = Disk.openForWriting(table.segment().offsetIndex(directory))) {
                 Disk.write(file, 0, bytes);
                 file.truncate(bytes.length);
             }
-            unsyncedSidecars.add(table.segment());
+            unsyncedOffsetIndexes.add(table.segment());
         });
     }
 
     /** Nothing waits for this. It only spares the rebuilding, and the false alarm, after a power loss. */
-    public void syncSidecars() throws IOException {
-        while (unsyncedSidecars.poll() instanceof Segment segment) {
-            try (var file = FileChannel.open(segment.sidecar(directory))) {
+    public void syncOffsetIndexes() throws IOException {
+        while (unsyncedOffsetIndexes.poll() instanceof Segment segment) {
+            try (var file = FileChannel.open(segment.offsetIndex(directory))) {
                 file.force(false);
             } catch (NoSuchFileException e) {
                 // Its segment has been truncated since.

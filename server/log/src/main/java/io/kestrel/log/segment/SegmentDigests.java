@@ -26,14 +26,14 @@ import org.slf4j.LoggerFactory;
  * log's segment from another with the same name and good checksums.
  *
  * <p>Trust flows back from the last segment, which is compared with the other replicas': a segment's first record gives
- * the seal of the one before. The file only saves that walk. It was written by one history, so once one of its seals has
- * been reached by walking, all the earlier ones hold too. It ends with a <i>witness</i>, the seal of what was then the last
+ * the digest of the one before. The file only saves that walk. It was written by one history, so once one of its digests has
+ * been reached by walking, all the earlier ones hold too. It ends with a <i>witness</i>, the digest of what was then the last
  * entry, so that damage to one first record need not put all older segments out of reach.
  */
 public final class SegmentDigests {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentDigests.class);
     private static final int FORMAT_VERSION = 1;
-    private static final int SEAL_BYTES = 2 * Long.BYTES;
+    private static final int SEGMENT_DIGEST_BYTES = 2 * Long.BYTES;
 
     private final CheckedFile file;
     private final NavigableMap<Long, Long> trusted = new ConcurrentSkipListMap<>();
@@ -45,8 +45,8 @@ public final class SegmentDigests {
         file = new CheckedFile(directory.resolve("seals"), FORMAT_VERSION);
         try {
             var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
-            while (in.remaining() >= 2 * SEAL_BYTES) unconfirmed.put(in.getLong(), in.getLong());
-            if (in.remaining() == SEAL_BYTES) witness = Map.entry(in.getLong(), in.getLong());
+            while (in.remaining() >= 2 * SEGMENT_DIGEST_BYTES) unconfirmed.put(in.getLong(), in.getLong());
+            if (in.remaining() == SEGMENT_DIGEST_BYTES) witness = Map.entry(in.getLong(), in.getLong());
         } catch (DamagedFileException e) {
             changed = true;
             LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
@@ -67,14 +67,14 @@ public final class SegmentDigests {
         return trusted.get(index);
     }
 
-    public synchronized void add(long index, long seal) {
-        trusted.put(index, seal);
+    public synchronized void add(long index, long segmentDigest) {
+        trusted.put(index, segmentDigest);
         changed = true;
     }
 
-    /** Returns whether the file has this seal too, in which case it is believed up to there. */
-    public synchronized boolean confirm(long index, long seal) {
-        boolean agrees = Objects.equals(unconfirmed.get(index), seal);
+    /** Returns whether the file has this digest too, in which case it is believed up to there. */
+    public synchronized boolean confirm(long index, long segmentDigest) {
+        boolean agrees = Objects.equals(unconfirmed.get(index), segmentDigest);
         if (agrees) trusted.putAll(unconfirmed.headMap(index, true));
         unconfirmed.tailMap(agrees ? 0 : index).clear();
         return agrees;
@@ -125,15 +125,15 @@ public final class SegmentDigests {
         return file.mend();
     }
 
-    /** Null if there are none, or while the file still holds seals that may turn out to be good. */
+    /** Null if there are none, or while the file still holds digests that may turn out to be good. */
     private synchronized byte @Nullable [] takeChanges(Supplier<Fingerprint> tip) {
         if (!changed || awaitConfirmation()) return null;
         changed = false;
         Fingerprint last = tip.get();
         Map<Long, Long> saved = trusted.headMap(last.index(), true);
-        var out = ByteBuffer.allocate((saved.size() + 1) * SEAL_BYTES);
-        for (Map.Entry<Long, Long> seal : saved.entrySet())
-            out.putLong(seal.getKey()).putLong(seal.getValue());
+        var out = ByteBuffer.allocate((saved.size() + 1) * SEGMENT_DIGEST_BYTES);
+        for (Map.Entry<Long, Long> segmentDigest : saved.entrySet())
+            out.putLong(segmentDigest.getKey()).putLong(segmentDigest.getValue());
         return out.putLong(last.index()).putLong(of(last.chain())).array();
     }
 }

@@ -77,8 +77,8 @@ public final class SegmentScan {
 
         boolean foreign = scan.brokenAtIndex != 0 && catalog.segmentDigests.at(lastIndex) != null;
         if (scan.chain instanceof ChainHead end
-                && catalog.segmentDigests.at(scan.table.lastIndex()) instanceof Long seal) {
-            foreign |= SegmentDigests.of(end) != seal;
+                && catalog.segmentDigests.at(scan.table.lastIndex()) instanceof Long segmentDigest) {
+            foreign |= SegmentDigests.of(end) != segmentDigest;
             if (!scan.chainIsInterrupted && scan.brokenAtIndex == 0) scan.table.proven();
         }
         if (!foreign) return scan;
@@ -113,11 +113,11 @@ public final class SegmentScan {
     }
 
     /** For a finished segment without holes. */
-    public boolean matchesSidecar(Path directory) throws IOException {
+    public boolean matchesOffsetIndex(Path directory) throws IOException {
         try {
             return Arrays.equals(
-                    table.toSidecar(SegmentDigests.of(Objects.requireNonNull(chain))),
-                    Files.readAllBytes(segment.sidecar(directory)));
+                    table.toOffsetIndex(SegmentDigests.of(Objects.requireNonNull(chain))),
+                    Files.readAllBytes(segment.offsetIndex(directory)));
         } catch (IOException e) {
             if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
             throw e;

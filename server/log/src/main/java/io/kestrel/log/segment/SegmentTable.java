@@ -108,14 +108,14 @@ public final class SegmentTable implements Offsets {
     }
 
     /** The bytes of this segment's {@link OffsetIndexFile}. */
-    synchronized byte[] toSidecar(long seal) {
+    synchronized byte[] toOffsetIndex(long segmentDigest) {
         var out = ByteBuffer.allocate(
                 eventCount * OffsetIndexFile.EVENT_BYTES + entryCount * OffsetIndexFile.ENTRY_BYTES);
         var ints = out.asIntBuffer();
         int[] events = eventOffsets;
-        for (int i = 0; i < eventCount; i++) ints.put(events[i]).put(OffsetIndexFile.mask(eventChecksums[i], seal));
+        for (int i = 0; i < eventCount; i++) ints.put(events[i]).put(OffsetIndexFile.mask(eventChecksums[i], segmentDigest));
         for (int i = 0; i < entryCount; i++)
-            ints.put(entryOffsets[i]).put(eventsThroughEntry[i]).put(OffsetIndexFile.mask(entryDigests[i], seal));
+            ints.put(entryOffsets[i]).put(eventsThroughEntry[i]).put(OffsetIndexFile.mask(entryDigests[i], segmentDigest));
         return out.array();
     }
 

@@ -155,7 +155,7 @@ public final class LogWriter implements Closeable {
 
     private void startSegment() throws IOException {
         Segment next = Segment.after(catalog.tip());
-        catalog.writeSidecar(catalog.tail(), catalog.tip().chain());
+        catalog.writeOffsetIndex(catalog.tail(), catalog.tip().chain());
         onceThereIsRoom(() -> tail.switchTo(next.file(catalog.directory), 0));
         Disk.syncDirectory(catalog.directory);
         catalog.startTail(next);
@@ -178,7 +178,7 @@ public final class LogWriter implements Closeable {
         mark.lowerTo(index);
         catalog.retreatTo(last == null ? reader.fingerprint(0) : last.fingerprint());
         for (Segment segment : catalog.segments().reversed()) {
-            Files.deleteIfExists(segment.sidecar(directory));
+            Files.deleteIfExists(segment.offsetIndex(directory));
             if (segment.equals(keep)) break;
             if (setAside && Files.exists(segment.file(directory))) quarantine.move(segment.file(directory));
             Files.deleteIfExists(segment.file(directory));

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node offers its front doors. Any node takes any call; it finds the leader when it needs one.
+ * What a node offers its gateway. Any node takes any call; it finds the leader when it needs one.
  *
  * <p>Requests must have passed {@code Limits} already. Methods that return a future never block, so an event loop may
  * call them; their futures complete on the node's own threads, where callbacks must not block either. They fail only

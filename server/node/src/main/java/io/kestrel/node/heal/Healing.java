@@ -131,7 +131,7 @@ public final class Healing implements AutoCloseable {
         }
         details.put("damagedSegments", log.repair().damagedSegments().size());
         details.put("repairedEntries", incidents.repairedEntries.get());
-        details.put("rebuiltSidecars", log.repair().rebuiltSidecars());
+        details.put("rebuiltSidecars", log.repair().rebuiltOffsetIndexes());
         details.put("suffixesSetAside", incidents.suffixesSetAside.get());
         details.put("scrubPasses", incidents.scrubPasses.get());
         details.put("scrubbedBytes", incidents.scrubbedBytes.get());
@@ -197,7 +197,7 @@ public final class Healing implements AutoCloseable {
         } catch (UncheckedIOException failure) {
             stopIfTheDiskHasFailed(failure);
             incidents.report(
-                    "The scrubber cannot read or mend a file. Check this node's disk, and replace it if this goes on: "
+                    "The scrubber cannot read or repair a file. Check this node's disk, and replace it if this goes on: "
                             + failure.getCause());
         }
         return config.size().log().scrubbing().rest().toNanos();

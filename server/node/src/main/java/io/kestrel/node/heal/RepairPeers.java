@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The other voters, as healing sees them: witnesses of the chain, and sources of entries. Calls block. */
+/** The other voters, as healing sees them: checks on the hash chain, and sources of entries. Calls block. */
 final class RepairPeers {
     private static final Logger LOG = LoggerFactory.getLogger(RepairPeers.class);
     private static final Duration CHAIN_REPORT_TIMEOUT = Duration.ofSeconds(1);

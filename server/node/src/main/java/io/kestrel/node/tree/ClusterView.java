@@ -20,7 +20,7 @@ record ClusterView(
         List<Member> voters,
         List<String> path,
         SubtreeSummary fleet) {
-    /** The outlook that the child {@code id} passes on. */
+    /** The cluster view that the child {@code id} passes on. */
     ClusterView below(String id, SubtreeSummary own) {
         // A vacancy nearby is fought over by fewer nodes, and news of it is fresher.
         boolean nearer = own.vacancy() instanceof Vacancy near

@@ -28,7 +28,7 @@ interface FeedSource {
     @Nullable
     ClusterView clusterView(SubtreeSummary own);
 
-    /** Changes when the children should hear a new outlook without delay. */
+    /** Changes when the children should hear a new cluster view without delay. */
     long newsCount();
 
     /** Called often while this node has children, and before it takes the first. */

@@ -174,7 +174,7 @@ final class Feeder implements AutoCloseable {
         }
     }
 
-    /** Leaves the call unanswered if there is nothing to say yet. Each new outlook is something to say. */
+    /** Leaves the call unanswered if there is nothing to say yet. Each new cluster view is something to say. */
     @SuppressWarnings("ReferenceEquality")
     private void feed(Child child, Call call) {
         // In this order, so that the staleness is true of a tip no newer than the one that is sent.

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SpareThreads implements AutoCloseable {
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    /** Half of the stand-ins go when they have not all been needed for this long. */
+    /** Half of the spare threads go when they have not all been needed for this long. */
     private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Collection<DiskWait> threads = new ConcurrentLinkedQueue<>();
