@@ -3,6 +3,41 @@
 One entry for each decision: the problem, the options, why one was chosen, and the wrong guesses. Figures are those of the
 day, and many are rough. [Performance](../docs/performance.md) has the ones to quote.
 
+## Old and new names
+
+Entries keep the words of their day. Since `4f49d9d` the folders, the packages and many classes have [other names](names.md).
+
+| Then | Now |
+|---|---|
+| Folders `model`, `protocol`; `client` | `api/…`; `clients/java` |
+| Folders `sequencer`, `log`, `index`, `consensus`, `node`, `gateway`, `cli` | `server/…`, with the tests and the lab's commands of `cli` in `lab/cli` |
+| Folders `disks`; `lab` | `lab/disks`; `lab/harness` |
+| Packages `lab.cluster`; `lab.secrets`; `gateway.door` | `cli.local`; `cli.credentials`; `gateway.call` |
+| Pulse, echo, canvass, door | Heartbeat, its response, pre-vote, the gRPC or HTTP server |
+| Part, stub, merge, sidecar, a segment's seal | Memtable, summary in the tail cache, compaction, offset index, segment digest |
+
+| Classes that were in | Then → now |
+|---|---|
+| `cli.remote` | Connection → ConnectOptions, Operator → AdminCall, Survey → ClusterProbe |
+| `consensus` | AwakeClock → PauseAwareClock, Bookkeeper → Checkpointer, Canvass → PeerPoller, Chore → BackgroundTask, Context → VoterContext, Diagnosis → NotReadyMessages, Echo → HeartbeatResponse, Elector → PreVote, Founding → Bootstrap, Hindrance → NotReadyReason, LeaderWatch → ElectionTimer, Leadership → Leader, Listener → CommitListener, Outcome → AdminReply, Promptness → SlowLeaderDetector, Pulse → Heartbeat, ReadRounds → ReadIndexBatcher, Report → PeerStatus, Search → LeaderSearch, Self → LocalVoterState, Supervisor → ConsensusTicker |
+| `consensus.peer` | Incoming → InboundConnection, Outbox → FrameQueue, Outgoing → OutboundConnection, Packing → FrameCompression, Strangers → PreAuthConnections |
+| `consensus.raft` | Applier → RaftStateMachine, CatchUpPace → CatchUpRateLimiter, Durability → DurableIndexTracker, OpenNode → JRaftInternals, Rehearsal → LeaderClassPreloader, Services → ConsensusServices, Surroundings → RaftHost |
+| `consensus.rejoin` | Credentials → Incarnation, Grants → VoteGrants |
+| `gateway.access` | Entrance → AccessControl, Lobby → PreAuthLimiter, Pass → TokenState |
+| `gateway.door` | DeclinedException → AdminRejectedException, Desk → AdmissionControl, Scale → SizeEstimator |
+| `gateway.grpc` | Decoder → RequestParser, Envelope → RequestsReader, GrpcDoor → GrpcServer, Outbox → ReplyBuffer, Pieces → PageSplitter, Request → ExchangeRequest, Rota → FairScheduler, Ticket → PendingRequest, WireScale → WireSizeEstimator |
+| `gateway.http` | Answers → HttpAnswers, Connection → HttpConnection, HttpDoor → HttpServer, JsonScale → JsonSizeEstimator, Overflow → LoadShedder, Rehearsal → HttpWarmUp |
+| `index` | Buckets → BucketCache, Checkpoint → IndexCheckpoint, CompactionPace → CompactionRateLimiter, Database → RocksStore, Evaluation → QueryEvaluation, FlushPace → FlushRateLimiter, FrozenPart → ImmutableMemtable, Growth → ArrayGrowth, KeyHorizon → RecentKeyFilter, Manifest → RocksManifest, Memory → MemtableList, MemoryPart → Memtable, MemoryRun → MemtableRun, PartWriter → MemtableWriter, Run → PostingRun, Scrubber → IndexScrubber, Sealing → TailSealer, SeenTerms → TermBloomFilter, Stubs → TailCache, SweepMark → TailCompactionMark, Sweeper → TailCompactor, TableCheck → SstCheck, TableFile → SstFile, View → LayeredView |
+| `log` | Catalog → SegmentCatalog, LossNote → DataLossMarker, Patch → HolePatch, Recovery → RecoveryResult, Redo → RedoRecord, Room → DiskReserve, SealWalk → SegmentDigestResolver, Seals → SegmentDigests, Sidecar → OffsetIndexFile, TailFile → ActiveSegmentFile, Trails → SequentialReadDetector |
+| `log.backup` | Manifest → BackupManifest |
+| `node` | Assembly → NodeRuntime, Heap → HeapLimits, Presence → PingResponse, Restoration → BackupRestorer, Room → DiskFullRetry |
+| `node.heal` | ChainWatch → ChainVerifier, Mender → LogRepairer, Remedy → Resync, ScrubPace → ScrubRate, Testimony → ChainReport, Throttle → ReadThrottle, Verdict → ChainVerdict, Voters → RepairPeers, Witness → RepairService |
+| `node.read` | Export → LogExport, FreshHeads → ReadIndex, LongWalk → BackgroundScan |
+| `node.state` | BatchesAhead → BatchPrefetcher |
+| `node.tree` | Branch → SubtreeSummary, Dispute → DivergenceResolver, FeedAnswer → FeedResponse, Fields → TreeCodec, Follower → ReplicaFetcher, Headway → SlowParentDetector, Outlook → ClusterView, Place → TreePosition, Supply → FeedSource, Tail → ReplicaLog, Tree → ReplicaTree, VoterSupply → VoterFeedSource |
+| `node.watch` | Survey → StatusCollector, Traffic → CallCounters |
+| `node.work` | StandIns → SpareThreads |
+
 ## Appends
 
 - [commit-path](commit-path.md): conditions are checked in a small window, and the index only follows
@@ -50,6 +85,7 @@ day, and many are rough. [Performance](../docs/performance.md) has the ones to q
 - [bugs](bugs.md): each bug that a fault test found, and the test that keeps it away
 - [benchmark-driver](benchmark-driver.md): holding a stated load on a stock that is selling out
 - [local-cluster](local-cluster.md): real processes on one machine, with no orphans
+- [names](names.md): folders that show the architecture, and the field's words for our metaphors
 
 ## Experiments and paths not taken
 

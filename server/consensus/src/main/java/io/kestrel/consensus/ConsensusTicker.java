@@ -161,7 +161,7 @@ final class ConsensusTicker implements RaftHost {
             raft = started;
             if (context.self().isStopped()) started.stop();
         } catch (DamagedLogException e) {
-            trouble = "a peer to repair this node's log: " + e.getMessage();
+            trouble = "it needs a peer to repair its log: " + e.getMessage();
             LockSupport.parkNanos(100 * MILLISECOND);
         }
     }

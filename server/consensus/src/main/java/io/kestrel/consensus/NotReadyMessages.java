@@ -50,7 +50,7 @@ final class NotReadyMessages {
         reports.put(own.id(), own);
         for (PeerStatus peer : peers.values()) {
             if (!peer.leader().isEmpty())
-                return "word from the leader: %s follows %s, but this node does not hear from it."
+                return "it gets no heartbeats from the leader: %s follows %s, but this node does not hear from it."
                         .formatted(peer.id(), peer.leader());
         }
         Function<String, @Nullable Standing> able = voter -> {
@@ -71,7 +71,7 @@ final class NotReadyMessages {
         String waiting = away.isEmpty()
                 ? "more trusted voters."
                 : "%s, which cannot be reached or cannot write.".formatted(String.join(", ", away));
-        if (2 * away.size() >= size) return "a majority of the voters. It is waiting for " + waiting;
+        if (2 * away.size() >= size) return "it needs a majority of the voters. It is waiting for " + waiting;
         return waiting
                 + (lost.isEmpty()
                         ? ""

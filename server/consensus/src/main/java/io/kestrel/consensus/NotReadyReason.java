@@ -21,7 +21,7 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
     String describe() {
         Voters voters = voter.voters();
         if (voter.leader() == null && context.network().whyTooOld() instanceof String tooOld)
-            return "a newer release. " + tooOld;
+            return "it needs a newer release. " + tooOld;
         if (voter.history() == null) {
             return ticker.bootstrap().isRestored()
                     ? NotReadyMessages.restored(
@@ -29,8 +29,7 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
                     : NotReadyMessages.unfounded(
                             voters.all(), context.id(), ticker.driver().peers());
         }
-        if (ticker.raft() == null)
-            return Objects.requireNonNullElse(ticker.trouble(), "the end of the log to be read.");
+        if (ticker.raft() == null) return Objects.requireNonNullElse(ticker.trouble(), "it is recovering its log.");
         String diskTrouble = context.self().diskTrouble();
         if (diskTrouble != null) return diskTrouble;
         boolean caughtUp = context.self().standing() == Standing.CONFIRMED;
@@ -41,11 +40,11 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
             return NotReadyMessages.leaderless(
                     ticker.driver().status(), ticker.driver().peers(), voters, context.quorum());
         if (caughtUp) return null;
-        if (leader.id().equals(context.id())) return "this node to apply its own log. It does so by itself.";
-        return "this node to catch up with " + leader.id() + ". It does so by itself.";
+        if (leader.id().equals(context.id())) return "it is applying its own log. No action is needed.";
+        return "it is catching up with " + leader.id() + ". No action is needed.";
     }
 
-    /** Blocks until the node stops, and logs each hindrance that is there at two looks in a row, and each new warning. */
+    /** Blocks until the node stops, and logs each reason that is there at two looks in a row, and each new warning. */
     void logThoseThatLast() {
         String before = null;
         String logged = null;

@@ -57,8 +57,8 @@ record StatusReport(
     private @Nullable String waitingFor(boolean ready) {
         if (consensus.waitingFor() instanceof String reason) return reason;
         if (healing.waitingFor() instanceof String reason) return reason;
-        if (!ready) return "its index to reach the head of the log.";
-        return state.log().hasRoom() ? null : "space on its disk; free some, and it carries on by itself";
+        if (!ready) return "it is indexing its log.";
+        return state.log().hasRoom() ? null : "its disk is full; free some space, and it carries on by itself";
     }
 
     private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {

@@ -2,7 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -55,7 +55,9 @@ class DocumentedCommandsTest {
                 .map(module -> Guide.ROOT.resolve(module.group(1)).resolve("README.md"))
                 .toList();
 
-        assertThat(readmes).isNotEmpty().allSatisfy(readme -> assertThat(Links.brokenIn(readme)).isEmpty());
+        assertThat(readmes)
+                .isNotEmpty()
+                .allSatisfy(readme -> assertThat(Links.brokenIn(readme)).isEmpty());
     }
 
     private static void requireKnown(String command) {

@@ -207,7 +207,7 @@ public final class UpCommand implements Callable<Integer> {
             if (status.get().ready()) continue;
             String reason = String.valueOf(status.get().waitingFor());
             // A node that is not founded yet advises its operator to run init, which this command does itself.
-            return node + (reason.contains("kestrel init") ? " is waiting for the others" : " is waiting: " + reason);
+            return node + (reason.contains("kestrel init") ? " is waiting for the others" : " is not ready: " + reason);
         }
         return "almost there";
     }

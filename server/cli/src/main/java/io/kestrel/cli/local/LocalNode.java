@@ -195,7 +195,7 @@ public final class LocalNode {
     /** Its state and the end of its output, for a message about what went wrong. */
     public String describe() {
         String state = status().map(s -> s.waitingFor() != null
-                        ? "It is waiting for: " + s.waitingFor()
+                        ? "It is waiting: " + s.waitingFor()
                         : "It is " + s.role() + " at " + s.head() + ".")
                 .orElse(isAlive() ? "It does not answer." : "It is down.");
         return state + "\n" + endOfOutput();

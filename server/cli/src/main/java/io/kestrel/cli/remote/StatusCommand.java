@@ -64,7 +64,8 @@ public final class StatusCommand implements Callable<Integer> {
         return table
                 + survey.statuses().stream()
                         .filter(status -> status.waitingFor() != null)
-                        .map(status -> "\n\n" + status.node() + " is waiting: " + status.waitingFor())
+                        .map(status -> "\n\n" + status.node() + (status.ready() ? " is waiting: " : " is not ready: ")
+                                + status.waitingFor())
                         .collect(Collectors.joining())
                 + survey.statuses().stream().flatMap(StatusCommand::warnings).collect(Collectors.joining());
     }

@@ -228,7 +228,8 @@ public final class Flusher {
     }
 
     private RecentKeyFilter horizonAfter(Memtable memtable) {
-        // The median of the memtable's last keys is "now" by the clients' clocks, whatever ours says and a few of theirs
+        // The median of the memtable's last keys is "now" by the clients' clocks, whatever ours says and a few of
+        // theirs
         // say.
         long[] times = IntStream.range(Math.max(0, memtable.keys.size() - KEY_TIME_SAMPLE), memtable.keys.size())
                 .mapToLong(number -> KeyNames.time(memtable.keys.name(number), 0))

@@ -48,7 +48,7 @@ public final class Batch {
     }
 
     /** Gives the appends their positions. If the clock went back, the batch takes the time of {@code previous}. */
-    public static Batch segmentDigest(ChainHead previous, long term, long timestampMillis, List<EncodedAppend> appends) {
+    public static Batch seal(ChainHead previous, long term, long timestampMillis, List<EncodedAppend> appends) {
         check(!appends.isEmpty(), "a batch has at least one append");
         int size = HEADER_BYTES;
         int eventCount = 0;

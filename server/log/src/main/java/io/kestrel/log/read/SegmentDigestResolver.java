@@ -53,7 +53,8 @@ public final class SegmentDigestResolver {
         catalog.rewriting.lock();
         try {
             Deque<Segment> later = new ArrayDeque<>();
-            for (SegmentCatalog.Span at = span; !catalog.isSegmentDigestKnown(at) && at.next() instanceof Segment next; ) {
+            for (SegmentCatalog.Span at = span;
+                    !catalog.isSegmentDigestKnown(at) && at.next() instanceof Segment next; ) {
                 later.push(next);
                 at = catalog.ofIndex(next.firstIndex());
             }
@@ -71,7 +72,8 @@ public final class SegmentDigestResolver {
         if (catalog.segmentDigests.at(index) != null) return true;
         long segmentDigest;
         try {
-            segmentDigest = reader.record(next.firstIndex(), LogReader.Proof.REQUIRED).segmentDigestBefore();
+            segmentDigest =
+                    reader.record(next.firstIndex(), LogReader.Proof.REQUIRED).segmentDigestBefore();
         } catch (DamagedLogException beingRepaired) {
             return false;
         }

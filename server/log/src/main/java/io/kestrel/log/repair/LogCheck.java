@@ -37,7 +37,8 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
             if (scan.brokenAtIndex() != 0)
                 problems.add(file + ": the hash chain breaks at entry " + scan.brokenAtIndex());
             if (finished && scan.holes().isEmpty() && !scan.matchesOffsetIndex(directory)) {
-                notes.add(segment.offsetIndex(directory) + " is missing or damaged, and will be rebuilt from its segment");
+                notes.add(segment.offsetIndex(directory)
+                        + " is missing or damaged, and will be rebuilt from its segment");
             }
             chain = scan.chainAtEnd();
         }

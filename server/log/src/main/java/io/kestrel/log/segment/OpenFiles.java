@@ -56,7 +56,9 @@ public final class OpenFiles implements Closeable {
         FileChannel channel = open.get(key);
         if (channel != null && channel.isOpen()) return channel;
         channel = FileChannel.open(
-                key.offsetIndex() ? key.segment().offsetIndex(directory) : key.segment().file(directory));
+                key.offsetIndex()
+                        ? key.segment().offsetIndex(directory)
+                        : key.segment().file(directory));
         open.put(key, channel);
         oldestFirst.addLast(key);
         if (oldestFirst.size() > capacity) close(oldestFirst.getFirst());

@@ -113,9 +113,12 @@ public final class SegmentTable implements Offsets {
                 eventCount * OffsetIndexFile.EVENT_BYTES + entryCount * OffsetIndexFile.ENTRY_BYTES);
         var ints = out.asIntBuffer();
         int[] events = eventOffsets;
-        for (int i = 0; i < eventCount; i++) ints.put(events[i]).put(OffsetIndexFile.mask(eventChecksums[i], segmentDigest));
+        for (int i = 0; i < eventCount; i++)
+            ints.put(events[i]).put(OffsetIndexFile.mask(eventChecksums[i], segmentDigest));
         for (int i = 0; i < entryCount; i++)
-            ints.put(entryOffsets[i]).put(eventsThroughEntry[i]).put(OffsetIndexFile.mask(entryDigests[i], segmentDigest));
+            ints.put(entryOffsets[i])
+                    .put(eventsThroughEntry[i])
+                    .put(OffsetIndexFile.mask(entryDigests[i], segmentDigest));
         return out.array();
     }
 

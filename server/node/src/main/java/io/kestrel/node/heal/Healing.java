@@ -117,10 +117,10 @@ public final class Healing implements AutoCloseable {
 
     private @Nullable String waitingFor(boolean agreed) {
         if (repairer.firstUnreadableIndex() != 0) {
-            return "a voter with an intact copy of entry %d, which is damaged here; start the other voters, or restore a backup"
+            return "it needs a voter with an intact copy of entry %d, which is damaged here; start the other voters, or restore a backup"
                     .formatted(repairer.firstUnreadableIndex());
         }
-        return agreed ? null : "a majority of the voters to confirm that its log is the same as theirs";
+        return agreed ? null : "it needs a majority of the voters to confirm that its log is the same as theirs";
     }
 
     public Map<String, Object> details() {

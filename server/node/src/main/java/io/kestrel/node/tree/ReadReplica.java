@@ -132,18 +132,17 @@ public final class ReadReplica implements Consensus {
 
     @Override
     public @Nullable String waitingFor() {
-        if (!(running instanceof Running parts)) return "its log to be read.";
+        if (!(running instanceof Running parts)) return "it is recovering its log.";
         if (parts.search.whySuperseded() instanceof String superseded) return superseded;
         if (place.disputedIndex() != TreePosition.UNDISPUTED)
-            return "a voter to say whether this node's log is the cluster's, since another node's differs.";
+            return "it needs a voter to say whether this node's log is the cluster's, since another node's differs.";
         if (!(place.parent() instanceof Member parent)) {
-            if (network.whyTooOld() instanceof String tooOld) return "a newer release. " + tooOld;
-            return "a member to follow (%s). Check --replica-of and --cluster, and that the voters are running."
+            if (network.whyTooOld() instanceof String tooOld) return "it needs a newer release. " + tooOld;
+            return "it has found no member to follow (%s). Check --replica-of and --cluster, and that the voters are running."
                     .formatted(parts.search.lastSetback());
         }
-        if (!parts.follower.hasCaughtUp())
-            return "this node to catch up with " + parent.id() + ". It does so by itself.";
-        return leader() == null ? "news from a leader, by way of " + parent.id() + "." : null;
+        if (!parts.follower.hasCaughtUp()) return "it is catching up with " + parent.id() + ". No action is needed.";
+        return leader() == null ? "it hears of no leader from its parent, " + parent.id() + "." : null;
     }
 
     @Override
