@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Random conditions, reads, counts and subscriptions, compared with a scan of a list. Everything is tiny, so that they
  * cross the ends of batches, segments, the window, the index's memory and its files, and restarts too.
  */
+@Tag("slow")
 class AgainstPlainScanTest {
     private static final List<String> TYPES = List.of("Held", "Sold", "sold", "Zurück");
     private static final List<String> TAGS =

@@ -59,7 +59,7 @@ public final class SegmentDigestResolver {
                 at = catalog.ofIndex(next.firstIndex());
             }
             while (!catalog.isSegmentDigestKnown(span) && later.poll() instanceof Segment next) {
-                if (!segmentDigestTheOneBefore(next)) return false;
+                if (!resolvePrevious(next)) return false;
             }
             return true;
         } finally {
@@ -67,7 +67,7 @@ public final class SegmentDigestResolver {
         }
     }
 
-    private boolean segmentDigestTheOneBefore(Segment next) {
+    private boolean resolvePrevious(Segment next) {
         long index = next.firstIndex() - 1;
         if (catalog.segmentDigests.at(index) != null) return true;
         long segmentDigest;
