@@ -1,9 +1,9 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.core.CoreTransport;
 import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.HeartbeatResponse;
 import io.kestrel.consensus.core.PeerStatus;
-import io.kestrel.consensus.core.Transport;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries the core's heartbeats and questions, on the control lane. */
-record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus> ownStatus) implements Transport {
+record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus> ownStatus) implements CoreTransport {
     @Override
     public Collection<String> peers() {
         Set<String> ids = context.addresses().ids();

@@ -1,7 +1,7 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.core.CoreHost;
 import io.kestrel.consensus.core.Health;
-import io.kestrel.consensus.core.LocalNode;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.raft.CommitListener;
@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** This node, as the core sees it. */
 record RunningNode(
         VoterContext context, CommitListener listener, StepRunner steps, Supplier<PeerStatus.Profile> profiles)
-        implements LocalNode {
+        implements CoreHost {
     private static final Logger LOG = LoggerFactory.getLogger(VoterCore.class);
 
     @Override

@@ -13,8 +13,8 @@ public record Environment(
         Quorum quorum,
         Rejoin<?> rejoin,
         Replication raft,
-        Transport transport,
-        LocalNode node) {
+        CoreTransport transport,
+        CoreHost node) {
     long now() {
         return node.nanos();
     }

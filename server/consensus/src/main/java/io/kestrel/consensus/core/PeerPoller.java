@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 public final class PeerPoller {
     private record Answered(PeerStatus status, long round, long askedNanos, long tookNanos) {}
 
-    private final Transport transport;
+    private final CoreTransport transport;
     private final Rejoin<?> rejoin;
     private final LongSupplier clock;
     private final Map<String, Answered> answers = new TreeMap<>();
@@ -19,7 +19,7 @@ public final class PeerPoller {
     private long round;
     private long askedNanos;
 
-    public PeerPoller(Transport transport, Rejoin<?> rejoin, LongSupplier clock) {
+    public PeerPoller(CoreTransport transport, Rejoin<?> rejoin, LongSupplier clock) {
         this.transport = transport;
         this.rejoin = rejoin;
         this.clock = clock;

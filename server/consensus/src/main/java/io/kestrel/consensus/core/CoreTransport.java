@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Calls to other nodes. Each callback comes once, as a step of its own, with null if there was no answer in time. */
-public interface Transport {
+public interface CoreTransport {
     /** Every other node whose address is known, whether or not it votes. */
     Collection<String> peers();
 

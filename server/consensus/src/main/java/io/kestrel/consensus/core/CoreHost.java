@@ -1,7 +1,7 @@
 package io.kestrel.consensus.core;
 
 /** What the core knows of the node that it runs in. No method blocks. */
-public interface LocalNode {
+public interface CoreHost {
     /** Time for which this process has been running. It stands still during a pause, so a pause is not blamed on peers. */
     long nanos();
 
