@@ -16,6 +16,7 @@ import io.kestrel.lab.bench.scale.CatchUpScenario;
 import io.kestrel.lab.bench.scale.HistoryScenario;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.bench.spread.OverloadScenario;
+import io.kestrel.lab.bench.spread.Protocol;
 import io.kestrel.lab.bench.spread.SpreadScenario;
 import io.kestrel.lab.bench.storm.Manner;
 import io.kestrel.lab.bench.storm.StormScenario;
@@ -82,8 +83,13 @@ public final class BenchCommand {
                             description = "Each node's cores, as for taskset: 0-3/4-7/8-11.")
                     @Nullable
                     List<String> nodeCores,
-            @Option(names = "--bare", description = "Plain gRPC clients that never hold a call back.") boolean bare) {
-        return runner.run(new OverloadScenario(nodeCores == null ? List.of() : nodeCores, bare));
+            @Option(names = "--bare", description = "Plain gRPC streams that never hold a call back.") boolean bare,
+            @Option(names = "--unary", description = "Unary gRPC calls, at twice their peak.") boolean unary,
+            @Option(names = "--http", description = "HTTP and JSON, at twice their peak.") boolean http) {
+        if (bare ? unary || http : unary && http)
+            throw CommandFailure.invalid("Choose one of --bare, --unary and --http.");
+        Protocol protocol = bare ? Protocol.BARE : unary ? Protocol.UNARY : http ? Protocol.HTTP : Protocol.CLIENT;
+        return runner.run(new OverloadScenario(nodeCores == null ? List.of() : nodeCores, protocol));
     }
 
     @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")

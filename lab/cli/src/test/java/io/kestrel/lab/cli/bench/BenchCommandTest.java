@@ -60,7 +60,7 @@ class BenchCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"overload", "overload --bare"})
+    @ValueSource(strings = {"overload", "overload --bare", "overload --unary", "overload --http"})
     void overloadKillsTheLeaderInMidRush(String scenario) throws IOException {
         JsonNode result = bench(scenario + " --scale 0.002 --rate 20 --warm-up 1 --seconds 1");
 

@@ -1,12 +1,11 @@
 package io.kestrel.lab.bench.audit;
 
-import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
+import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** What the load was told: each acknowledged event by its position, at four bytes an event. Thread-safe. */
 public final class Ledger {
     static final int NOTHING = 0;
+    static final String SEAT = "seat:";
+    static final String FAN = "fan:";
+    static final String SHOW = "show:";
+    static final String PROMO = "promo:";
+
     private static final int PAGE_BITS = 16;
     private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
 
@@ -47,18 +51,23 @@ public final class Ledger {
     }
 
     public void acknowledged(AppendResult.Committed answer, List<Event> events) {
-        long first = answer.first().value();
-        long last = answer.last().value();
-        if (first <= start || last - first + 1 != events.size()) {
-            violations.add("an append of %s events was acknowledged at %s to %s".formatted(events.size(), first, last));
-            return;
-        }
-        for (int i = 0; i < events.size(); i++) enter(first + i, Fingerprints.of(events.get(i)));
+        if (!fits(answer, events.size())) return;
+        for (int i = 0; i < events.size(); i++) enter(answer.first().value() + i, Fingerprints.of(events.get(i)));
+    }
+
+    /** For an event of this type on each of the order's seats. */
+    public void acknowledged(AppendResult.Committed answer, String type, Order order) {
+        int seats = order.seats().size();
+        if (!fits(answer, seats)) return;
+        long allButSeat = Fingerprints.ofAllButSeat(type, order);
+        for (int i = 0; i < seats; i++) enter(answer.first().value() + i, Fingerprints.ofSeat(allButSeat, order, i));
     }
 
     void enter(long position, int fingerprint) {
-        AtomicIntegerArray page =
-                pages.computeIfAbsent(position >>> PAGE_BITS, absent -> new AtomicIntegerArray(PAGE_MASK + 1));
+        Long number = position >>> PAGE_BITS;
+        // Unlike computeIfAbsent, get never takes a lock.
+        AtomicIntegerArray page = pages.get(number);
+        if (page == null) page = pages.computeIfAbsent(number, _ -> new AtomicIntegerArray(PAGE_MASK + 1));
         if (!page.compareAndSet((int) (position & PAGE_MASK), NOTHING, fingerprint)) {
             violations.add("position " + position + " was acknowledged to two appends");
         }
@@ -66,26 +75,31 @@ public final class Ledger {
     }
 
     /**
-     * A purchase of {@code events} was turned down, which must have been right at some moment of it.
+     * A purchase was turned down, which must have been right at some moment of it.
      *
      * @param acknowledgedBefore what {@link #highestAcknowledged} was when the purchase began
      */
-    public void refused(List<Event> events, Outcome.Declined<Refusal> answer, Rules rules, long acknowledgedBefore) {
-        long position = answer.head().value();
+    public void refused(Order order, Refusal reason, Position asOf, Rules rules, long acknowledgedBefore) {
+        long position = asOf.value();
         if (position < acknowledgedBefore) {
             violations.add("a refusal rests on position %s, but %s was acknowledged before it was asked for"
                     .formatted(position, acknowledgedBefore));
         }
         claim(
-                switch (answer.reason()) {
-                    case SEAT_TAKEN -> new Claim(position, tagsOf(events, "seat:"), 0);
-                    case ORDER_CLOSED -> throw new IllegalStateException("an order with no key was found closed");
+                switch (reason) {
+                    case SEAT_TAKEN -> new Claim(position, seatTags(order), 0);
+                    // No order here has a key that could be closed, so this names no tag and is never true.
+                    case ORDER_CLOSED -> new Claim(position, List.of(), 0);
                     case FAN_LIMIT ->
                         new Claim(
-                                position, tagsOf(events.subList(0, 1), "fan:"), rules.ticketsPerFan() - events.size());
+                                position,
+                                List.of(FAN + order.fan()),
+                                rules.ticketsPerFan() - order.seats().size());
                     case PROMO_USED_UP ->
                         new Claim(
-                                position, tagsOf(events.subList(0, 1), "promo:"), rules.usesPerPromo() - events.size());
+                                position,
+                                List.of(PROMO + order.promo()),
+                                rules.usesPerPromo() - order.seats().size());
                 });
     }
 
@@ -149,11 +163,18 @@ public final class Ledger {
         return violations;
     }
 
-    private static List<String> tagsOf(List<Event> events, String prefix) {
-        List<String> tags = new ArrayList<>(events.size());
-        for (Event event : events) {
-            for (String tag : event.tags()) if (tag.startsWith(prefix)) tags.add(tag);
-        }
-        return List.copyOf(tags);
+    private boolean fits(AppendResult.Committed answer, int events) {
+        long first = answer.first().value();
+        long last = answer.last().value();
+        if (first > start && last - first + 1 == events) return true;
+        violations.add("an append of %s events was acknowledged at %s to %s".formatted(events, first, last));
+        return false;
+    }
+
+    private static List<String> seatTags(Order order) {
+        var tags = new String[order.seats().size()];
+        for (int i = 0; i < tags.length; i++)
+            tags[i] = SEAT + order.show() + '/' + order.seats().get(i);
+        return List.of(tags);
     }
 }

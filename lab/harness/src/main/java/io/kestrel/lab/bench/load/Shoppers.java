@@ -1,16 +1,15 @@
 package io.kestrel.lab.bench.load;
 
-import io.kestrel.lab.bench.load.Till.Receipt;
 import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.measure.Step;
 import io.kestrel.model.Position;
 import io.kestrel.tickets.Booking;
 import io.kestrel.tickets.Order;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.LongToDoubleFunction;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +33,13 @@ final class Shoppers implements AutoCloseable {
         ABANDONED
     }
 
-    private record Basket(
-            String fan, Show show, int[] seats, @Nullable String promo, Fate fate) {}
+    /** Why a fan asks for seats. */
+    private enum Origin {
+        /** One of the arrivals that make up the rate. */
+        PLANNED,
+        ON_TOP,
+        CROWD
+    }
 
     private final Pacer pacer;
     private final SplittableRandom random;
@@ -64,7 +68,7 @@ final class Shoppers implements AutoCloseable {
     void joinCrowd(long atNanos, Show stadium, String promo, Runnable onAnswer) {
         pacer.at(atNanos, intended -> {
             var basket = new Basket(catalogue.fan(random), stadium, pick(stadium, 1), promo, Fate.PAID);
-            hold(basket, intended).thenRun(onAnswer);
+            basket.hold(intended, Origin.CROWD, onAnswer);
         });
     }
 
@@ -86,18 +90,16 @@ final class Shoppers implements AutoCloseable {
         Basket basket = random.nextDouble() < BOTS
                 ? new Basket(catalogue.bot(random), show, seats, null, Fate.RELEASED)
                 : fansBasket(show, seats);
-        hold(basket, intended).thenAccept(receipt -> {
-            if (receipt.declined()) holdsOwed.incrementAndGet();
-        });
+        basket.hold(intended, Origin.PLANNED, null);
         if (random.nextDouble() < RIVALS) {
             show.claimAgain(seats);
-            holdOnTop(fansBasket(show, seats), intended);
+            fansBasket(show, seats).hold(intended, Origin.ON_TOP, null);
         }
     }
 
     private void hope(long intended) {
         Show show = catalogue.wantedShow(random);
-        holdOnTop(fansBasket(show, show.claimBlindly(Mix.seatsInOrder(random), random)), intended);
+        fansBasket(show, show.claimBlindly(Mix.seatsInOrder(random), random)).hold(intended, Origin.ON_TOP, null);
     }
 
     private void browse(long intended) {
@@ -121,58 +123,83 @@ final class Shoppers implements AutoCloseable {
         return new Basket(catalogue.fan(random), show, seats, null, fate);
     }
 
-    private void holdOnTop(Basket basket, long intended) {
-        hold(basket, intended).thenAccept(receipt -> {
-            if (receipt.committedAt() != null) holdsOwed.decrementAndGet();
-        });
-    }
+    /** One order, from its hold to its end. It has one step under way at a time, and starts each on the pacer's thread. */
+    private final class Basket implements Till.Receipt, LongConsumer {
+        private final String fan;
+        private final Show show;
+        private final int[] seats;
+        private final List<String> seatIds;
+        private final @Nullable String promo;
+        private final Fate fate;
+        private Origin origin = Origin.PLANNED;
+        private @Nullable Runnable onAnswer;
+        private Step step = Step.HOLD;
+        private Position lastStepAt = Position.START;
+        private long nextDueNanos;
 
-    private CompletableFuture<Receipt> hold(Basket basket, long intended) {
-        CompletableFuture<Receipt> answer = servers.any(random).hold(order(basket), intended);
-        long due = aboutASecondAfter(intended);
-        answer.thenAccept(receipt -> {
-            if (receipt.declined()) basket.show.giveUp(basket.seats);
-            if (basket.fate != Fate.ABANDONED) followUp(receipt, due, (heldAt, now) -> endHold(basket, heldAt, now));
-        });
-        return answer;
-    }
-
-    private void endHold(Basket basket, Position heldAt, long intended) {
-        var booking = new Booking(order(basket), heldAt);
-        if (basket.fate == Fate.RELEASED) {
-            offerAgain(basket, servers.any(random).release(booking, intended));
-            return;
+        Basket(String fan, Show show, int[] seats, @Nullable String promo, Fate fate) {
+            this.fan = fan;
+            this.show = show;
+            this.seats = seats;
+            this.promo = promo;
+            this.fate = fate;
+            seatIds = Show.seatIds(seats);
         }
-        CompletableFuture<Receipt> payment = servers.any(random).pay(booking, intended);
-        if (basket.fate != Fate.REFUNDED) return;
-        long due = aboutASecondAfter(intended);
-        payment.thenAccept(receipt -> followUp(
-                receipt,
-                due,
-                (paidAt, now) ->
-                        offerAgain(basket, servers.any(random).refund(new Booking(order(basket), paidAt), now))));
-    }
 
-    /** A next step cannot be meant to start before the answer that it depends on has come. */
-    private void followUp(Receipt receipt, long dueNanos, ObjLongConsumer<Position> step) {
-        Position position = receipt.committedAt();
-        if (position == null) return;
-        long now = System.nanoTime();
-        pacer.at(dueNanos - now > 0 ? dueNanos : now, intended -> step.accept(position, intended));
-    }
+        void hold(long intended, Origin why, @Nullable Runnable whenAnswered) {
+            origin = why;
+            onAnswer = whenAnswered;
+            servers.any(random).hold(nextOrder(intended), intended, this);
+        }
 
-    private static void offerAgain(Basket basket, CompletableFuture<Receipt> givenBack) {
-        givenBack.thenAccept(receipt -> {
-            if (receipt.committedAt() != null) basket.show.giveUp(basket.seats);
-        });
-    }
+        /** Starts the next step. */
+        @Override
+        public void accept(long intended) {
+            var booking = new Booking(nextOrder(intended), lastStepAt);
+            Till till = servers.any(random);
+            step = step == Step.PAYMENT ? Step.REFUND : fate == Fate.RELEASED ? Step.RELEASE : Step.PAYMENT;
+            switch (step) {
+                case RELEASE -> till.release(booking, intended, this);
+                case REFUND -> till.refund(booking, intended, this);
+                default -> till.pay(booking, intended, this);
+            }
+        }
 
-    private Order order(Basket basket) {
-        List<String> seats = Show.seatIds(basket.seats);
-        return new Order(basket.fan, basket.show.id(), seats, basket.promo, payloads.next(random), null);
-    }
+        @Override
+        public void committed(Position last) {
+            if (step == Step.RELEASE || step == Step.REFUND) {
+                show.giveUp(seats);
+                return;
+            }
+            if (step == Step.HOLD && origin == Origin.ON_TOP) holdsOwed.decrementAndGet();
+            tellOfAnswer();
+            if (step == Step.HOLD ? fate == Fate.ABANDONED : fate != Fate.REFUNDED) return;
+            lastStepAt = last;
+            // A next step cannot be meant to start before the answer that it depends on has come.
+            long now = System.nanoTime();
+            pacer.at(nextDueNanos - now > 0 ? nextDueNanos : now, this);
+        }
 
-    private long aboutASecondAfter(long nanos) {
-        return nanos + random.nextLong(SECOND_NANOS / 2, SECOND_NANOS * 3 / 2);
+        @Override
+        public void declined() {
+            if (origin == Origin.PLANNED) holdsOwed.incrementAndGet();
+            show.giveUp(seats);
+            tellOfAnswer();
+        }
+
+        @Override
+        public void unanswered() {
+            tellOfAnswer();
+        }
+
+        private void tellOfAnswer() {
+            if (step == Step.HOLD && onAnswer != null) onAnswer.run();
+        }
+
+        /** With new data. Whatever follows it is due about a second later. */
+        private Order nextOrder(long intended) {
+            nextDueNanos = intended + random.nextLong(SECOND_NANOS / 2, SECOND_NANOS * 3 / 2);
+            return new Order(fan, show.id(), seatIds, promo, payloads.next(random), null);
+        }
     }
 }

@@ -1,31 +1,39 @@
 package io.kestrel.lab.bench.load;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The seat map that fans pick from. A seat is offered while nobody has it or is asking for it. The map only steers
- * demand; the store alone decides who gets a seat. Thread-safe.
+ * demand; the store alone decides who gets a seat. Thread-safe with no lock, which on a full machine would make every server
+ * wait for one that has lost its core.
  */
 final class Show {
-    private final String id;
-    /** For each seat, the orders that have it or are asking for it. */
-    private final int[] claims;
-    /** The seats with no claim come first. */
-    private final int[] seats;
+    /** Random tries before the offered seats are counted off instead. */
+    private static final int TRIES = 4;
 
-    private final int[] indexInSeats;
-    /** Written under the lock, but read without it. */
+    private final String id;
+
+    /** For each seat, the orders that have it or are asking for it. */
+    private final AtomicIntegerArray claims;
+
+    /** A bit for each seat with no claim. Each change flips it, so changes may arrive in any order. */
+    private final AtomicLongArray free;
+
     private final AtomicInteger offered;
 
     Show(String id, int size) {
         this.id = id;
-        claims = new int[size];
-        seats = IntStream.range(0, size).toArray();
-        indexInSeats = seats.clone();
+        claims = new AtomicIntegerArray(size);
+        var all = new BitSet(size);
+        all.set(0, size);
+        free = new AtomicLongArray(all.toLongArray());
         offered = new AtomicInteger(size);
     }
 
@@ -43,46 +51,68 @@ final class Show {
         return offered.get();
     }
 
-    /** Null if too few are on offer. */
-    synchronized int @Nullable [] claimOffered(int wanted, RandomGenerator random) {
-        if (offered() < wanted) return null;
+    /** Each of those on offer is as likely as any other. Null if there are too few. */
+    int @Nullable [] claimOffered(int wanted, RandomGenerator random) {
         int[] picked = new int[wanted];
-        for (int i = 0; i < wanted; i++) {
-            picked[i] = seats[random.nextInt(offered())];
-            claim(picked[i]);
+        int have = 0;
+        // Bounded, since a thread that has lost its core half way through a change leaves the map a little wrong.
+        for (int misses = 0; have < wanted && misses < TRIES; ) {
+            int left = offered();
+            if (left < wanted - have) break;
+            int seat = anyOffered(left, random);
+            if (seat >= 0 && claims.compareAndSet(seat, 0, 1)) {
+                flip(seat, -1);
+                picked[have++] = seat;
+            } else {
+                misses++;
+            }
+        }
+        if (have < wanted) {
+            giveUp(Arrays.copyOf(picked, have));
+            return null;
         }
         return picked;
     }
 
     /** Neighbouring seats, on offer or not. */
     int[] claimBlindly(int wanted, RandomGenerator random) {
-        int first = random.nextInt(claims.length - wanted + 1);
-        int[] picked = IntStream.range(first, first + wanted).toArray();
+        int first = random.nextInt(claims.length() - wanted + 1);
+        int[] picked = new int[wanted];
+        for (int i = 0; i < wanted; i++) picked[i] = first + i;
         claimAgain(picked);
         return picked;
     }
 
-    synchronized void claimAgain(int[] numbers) {
-        for (int seat : numbers) claim(seat);
-    }
-
-    synchronized void giveUp(int[] numbers) {
+    void claimAgain(int[] numbers) {
         for (int seat : numbers) {
-            if (--claims[seat] > 0) continue;
-            swapInto(offered.getAndIncrement(), seat);
+            if (claims.getAndIncrement(seat) == 0) flip(seat, -1);
         }
     }
 
-    private void claim(int seat) {
-        if (claims[seat]++ > 0) return;
-        swapInto(offered.decrementAndGet(), seat);
+    void giveUp(int[] numbers) {
+        for (int seat : numbers) {
+            if (claims.decrementAndGet(seat) == 0) flip(seat, 1);
+        }
     }
 
-    private void swapInto(int index, int seat) {
-        int displaced = seats[index];
-        seats[indexInSeats[seat]] = displaced;
-        indexInSeats[displaced] = indexInSeats[seat];
-        seats[index] = seat;
-        indexInSeats[seat] = index;
+    /** -1 if other threads have just taken the seat or seats that it would have been. */
+    private int anyOffered(int left, RandomGenerator random) {
+        for (int i = 0; i < TRIES; i++) {
+            int seat = random.nextInt(claims.length());
+            if (claims.get(seat) == 0) return seat;
+        }
+        int toSkip = random.nextInt(left);
+        for (int word = 0; word < free.length(); word++) {
+            long bits = free.get(word);
+            if (toSkip < Long.bitCount(bits))
+                return word * Long.SIZE + Long.numberOfTrailingZeros(Long.expand(1L << toSkip, bits));
+            toSkip -= Long.bitCount(bits);
+        }
+        return -1;
+    }
+
+    private void flip(int seat, int change) {
+        free.accumulateAndGet(seat / Long.SIZE, 1L << seat, (bits, bit) -> bits ^ bit);
+        offered.addAndGet(change);
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.lab.bench.load;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.measure.Step;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
@@ -15,19 +16,21 @@ import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
 import io.kestrel.tickets.TicketEvents;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One application server's calls. Each is timed by the meter, and its answer entered in the ledger. */
 public final class Till {
-    /** How a call ended. With no answer it is neither committed nor declined. */
-    public record Receipt(@Nullable Position committedAt, boolean declined) {
-        static final Receipt DECLINED = new Receipt(null, true);
-        static final Receipt UNANSWERED = new Receipt(null, false);
-    }
+    /** Told how a call ended, on the thread that learns it. */
+    public interface Receipt {
+        Receipt IGNORED = new Receipt() {};
 
-    private static final CompletableFuture<Receipt> NOT_SENT = CompletableFuture.completedFuture(Receipt.UNANSWERED);
+        default void committed(Position last) {}
+
+        default void declined() {}
+
+        default void unanswered() {}
+    }
 
     private final BoxOffice office;
     private final Rules rules;
@@ -42,86 +45,114 @@ public final class Till {
     }
 
     /** An order with a code counts as the crowd's. */
-    public CompletableFuture<Receipt> hold(Order order, long intendedNanos) {
-        Meter.Call call = meter.beginHold(intendedNanos, order.promo() != null);
-        if (call == null) return NOT_SENT;
-        return decided(() -> office.hold(order), call, "hold", () -> TicketEvents.held(order));
+    void hold(Order order, long intendedNanos, Receipt receipt) {
+        Pending hold = begin(meter.beginHold(intendedNanos, order.promo() != null), Step.HOLD, order, receipt);
+        if (hold != null) office.hold(order).whenComplete(hold);
     }
 
-    public CompletableFuture<Receipt> sell(Order order, long intendedNanos) {
-        Meter.Call call = meter.begin(intendedNanos, order.promo() != null);
-        if (call == null) return NOT_SENT;
-        return decided(() -> office.sell(order), call, "sale", () -> TicketEvents.sold(order));
+    public void sell(Order order, long intendedNanos) {
+        Pending sale = begin(meter.begin(intendedNanos, order.promo() != null), Step.SALE, order, Receipt.IGNORED);
+        if (sale != null) office.sell(order).whenComplete(sale);
     }
 
-    CompletableFuture<Receipt> release(Booking booking, long intendedNanos) {
-        return append(
-                intendedNanos, "release", () -> office.release(booking), () -> TicketEvents.released(booking.order()));
+    void release(Booking booking, long intendedNanos, Receipt receipt) {
+        Pending release = begin(meter.begin(intendedNanos, false), Step.RELEASE, booking.order(), receipt);
+        if (release != null) office.release(booking).whenComplete(release);
     }
 
-    CompletableFuture<Receipt> pay(Booking booking, long intendedNanos) {
-        return append(intendedNanos, "payment", () -> office.pay(booking), () -> TicketEvents.paid(booking.order()));
+    void pay(Booking booking, long intendedNanos, Receipt receipt) {
+        Pending payment = begin(meter.begin(intendedNanos, false), Step.PAYMENT, booking.order(), receipt);
+        if (payment != null) office.pay(booking).whenComplete(payment);
     }
 
-    public CompletableFuture<Receipt> refund(Booking booking, long intendedNanos) {
-        return append(
-                intendedNanos, "refund", () -> office.refund(booking), () -> TicketEvents.refunded(booking.order()));
+    public void refund(Booking booking, long intendedNanos, Receipt receipt) {
+        Pending refund = begin(meter.begin(intendedNanos, false), Step.REFUND, booking.order(), receipt);
+        if (refund != null) office.refund(booking).whenComplete(refund);
     }
 
     void activity(String fan, String show, Data data, long intendedNanos) {
-        append(
-                intendedNanos,
-                "activity",
-                () -> office.activity(fan, show, data),
-                () -> List.of(TicketEvents.activity(fan, show, data)));
-    }
-
-    private CompletableFuture<Receipt> decided(
-            Supplier<CompletableFuture<Outcome<Refusal>>> decide,
-            Meter.Call call,
-            String kind,
-            Supplier<List<Event>> events) {
-        long acknowledgedBefore = ledger.highestAcknowledged();
-        return decide.get().handle((outcome, failure) -> switch (outcome) {
-            case null -> unanswered(call, failure, events);
-            case Outcome.Failed<Refusal> failed -> unanswered(call, failed.answer(), events);
-            case Outcome.Accepted<Refusal> accepted ->
-                committed(call, kind, accepted.committed(), events.get(), accepted.conflicts());
-            case Outcome.Declined<Refusal> declined -> {
-                ledger.refused(events.get(), declined, rules, acknowledgedBefore);
-                call.declined(declined.conflicts());
-                yield Receipt.DECLINED;
+        Meter.Call call = meter.begin(intendedNanos, false);
+        if (call == null) return;
+        office.activity(fan, show, data).whenComplete((answer, failure) -> {
+            List<Event> events = List.of(TicketEvents.activity(fan, show, data));
+            if (answer instanceof AppendResult.Committed committed) {
+                ledger.acknowledged(committed, events);
+                call.committed(Step.ACTIVITY, 1, 0);
+            } else {
+                noAnswer(call, Step.ACTIVITY, answer == null ? failure : answer, events);
             }
         });
     }
 
-    /** Only its owner ever acts on a booking, so a conflict here is the store's mistake and no fair answer. */
-    private CompletableFuture<Receipt> append(
-            long intendedNanos,
-            String kind,
-            Supplier<CompletableFuture<AppendResult>> send,
-            Supplier<List<Event>> events) {
-        Meter.Call call = meter.begin(intendedNanos, false);
-        if (call == null) return NOT_SENT;
-        return send.get().handle((answer, failure) -> {
-            if (answer instanceof AppendResult.Committed done) return committed(call, kind, done, events.get(), 0);
-            if (answer instanceof AppendResult.Conflict)
-                ledger.wrongAnswer("a " + kind + " with no rival got " + answer);
-            return unanswered(call, answer == null ? failure : answer, events);
-        });
+    private @Nullable Pending begin(Meter.@Nullable Call call, Step step, Order order, Receipt receipt) {
+        if (call != null) return new Pending(call, step, order, receipt);
+        receipt.unanswered();
+        return null;
     }
 
-    private Receipt committed(
-            Meter.Call call, String kind, AppendResult.Committed answer, List<Event> events, int conflicts) {
-        ledger.acknowledged(answer, events);
-        call.committed(kind, events.size(), conflicts);
-        return new Receipt(answer.last(), false);
-    }
-
-    private Receipt unanswered(Meter.Call call, Object why, Supplier<List<Event>> events) {
+    private void noAnswer(Meter.Call call, Step step, Object why, List<Event> events) {
+        // Only its owner ever acts on a booking, and it gives back only what it took.
+        if (why instanceof AppendResult.Conflict || why instanceof AppendResult.Declined || why instanceof Outcome)
+            ledger.wrongAnswer("a " + step.label() + " with no rival got " + why);
         // After any other answer the append must not be in the log, and the audit holds the store to that.
-        if (why instanceof AppendResult.Unknown || why instanceof Throwable) ledger.inDoubt(events.get());
+        if (why instanceof AppendResult.Unknown || why instanceof Throwable) ledger.inDoubt(events);
         call.unanswered(String.valueOf(why));
-        return Receipt.UNANSWERED;
+    }
+
+    /** One step of an order, until it has an {@link Outcome} or an {@link AppendResult}. */
+    private final class Pending implements BiConsumer<Object, Throwable> {
+        private final Meter.Call call;
+        private final Step step;
+        private final Order order;
+        private final Receipt receipt;
+        private final long acknowledgedBefore = ledger.highestAcknowledged();
+
+        Pending(Meter.Call call, Step step, Order order, Receipt receipt) {
+            this.call = call;
+            this.step = step;
+            this.order = order;
+            this.receipt = receipt;
+        }
+
+        @Override
+        public void accept(Object answer, Throwable failure) {
+            switch (answer) {
+                case AppendResult.Committed committed -> committed(committed, 0);
+                case Outcome.Accepted<?> accepted -> committed(accepted.committed(), accepted.conflicts());
+                case Outcome.Declined<?> declined -> {
+                    ledger.refused(order, (Refusal) declined.reason(), declined.head(), rules, acknowledgedBefore);
+                    call.declined(declined.conflicts());
+                    receipt.declined();
+                }
+                case Outcome.Failed<?> failed -> unanswered(failed.answer());
+                case null -> unanswered(failure);
+                default -> unanswered(answer);
+            }
+        }
+
+        private void committed(AppendResult.Committed answer, int conflicts) {
+            ledger.acknowledged(answer, type(), order);
+            call.committed(step, order.seats().size(), conflicts);
+            receipt.committed(answer.last());
+        }
+
+        private void unanswered(Object why) {
+            List<Event> events = TicketEvents.held(order).stream()
+                    .map(event -> Event.of(type(), event.tags(), event.data()))
+                    .toList();
+            noAnswer(call, step, why, events);
+            receipt.unanswered();
+        }
+
+        private String type() {
+            return switch (step) {
+                case HOLD -> TicketEvents.HELD;
+                case SALE -> TicketEvents.SOLD;
+                case PAYMENT -> TicketEvents.PAID;
+                case RELEASE -> TicketEvents.RELEASED;
+                case REFUND -> TicketEvents.REFUNDED;
+                case ACTIVITY -> TicketEvents.ACTIVITY;
+            };
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.lab.bench.measure;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -161,14 +162,11 @@ public final class Meter {
             this.besideCrowd = besideCrowd;
         }
 
-        public void committed(String kind, int eventCount, int conflicts) {
+        public void committed(Step step, int eventCount, int conflicts) {
             long now = System.nanoTime();
             Phase acknowledgedIn = current;
             acknowledgedIn.gaps.committed(now);
-            acknowledgedIn
-                    .commitsByKind
-                    .computeIfAbsent(kind, first -> new LongAdder())
-                    .increment();
+            Objects.requireNonNull(acknowledgedIn.commitsByKind.get(step)).increment();
             acknowledgedIn.events.add(eventCount);
             acknowledgedIn.attempts.add(conflicts + 1L);
             commits.increment();

@@ -1,9 +1,9 @@
 package io.kestrel.lab.bench.measure;
 
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -23,7 +23,7 @@ public final class Phase {
     final LongAdder attempts = new LongAdder();
     final LongAdder declined = new LongAdder();
     final LongAdder events = new LongAdder();
-    final Map<String, LongAdder> commitsByKind = new ConcurrentHashMap<>();
+    final Map<Step, LongAdder> commitsByKind = new EnumMap<>(Step.class);
     final Gaps gaps;
 
     Map<String, Double> allocatedBytesPerAppend = Map.of();
@@ -38,6 +38,7 @@ public final class Phase {
 
     Phase(ProcessUse processes) {
         this.processes = processes;
+        for (Step step : Step.values()) commitsByKind.put(step, new LongAdder());
         cpuSecondsBefore = processes.cpuSeconds();
         startNanos = System.nanoTime();
         gaps = new Gaps(startNanos);
@@ -119,7 +120,9 @@ public final class Phase {
 
     public Map<String, Double> mixPercent() {
         Map<String, Double> mix = new TreeMap<>();
-        commitsByKind.forEach((kind, commits) -> mix.put(kind, 100.0 * commits.sum() / committed()));
+        commitsByKind.forEach((kind, commits) -> {
+            if (commits.sum() > 0) mix.put(kind.label(), 100.0 * commits.sum() / committed());
+        });
         return mix;
     }
 

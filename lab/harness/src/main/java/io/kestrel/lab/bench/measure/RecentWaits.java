@@ -1,22 +1,21 @@
 package io.kestrel.lab.bench.measure;
 
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** The waits that ended since the last look, for plots over time. Thread-safe. */
 public final class RecentWaits {
-    private static final int DIGITS = 2;
-
-    private final Stripes<Recorder> micros = new Stripes<>(() -> new Recorder(DIGITS));
+    private final Stripes<AtomicIntegerArray> counts = new Stripes<>(() -> new AtomicIntegerArray(Buckets.COUNT));
 
     public void add(long waitNanos, int calls) {
-        micros.mine().recordValueWithCount(Math.max(0, waitNanos / 1000), calls);
+        counts.mine().addAndGet(Buckets.of(waitNanos), calls);
     }
 
     /** NaN if there were none. */
     public double takeP99Ms() {
-        var recent = new Histogram(DIGITS);
-        for (Recorder stripe : micros.all()) recent.add(stripe.getIntervalHistogram());
-        return recent.getTotalCount() == 0 ? Double.NaN : recent.getValueAtPercentile(99) / 1000.0;
+        long[] recent = new long[Buckets.COUNT];
+        for (AtomicIntegerArray stripe : counts.all()) {
+            for (int bucket = 0; bucket < recent.length; bucket++) recent[bucket] += stripe.getAndSet(bucket, 0);
+        }
+        return Buckets.p99Ms(recent);
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.peers;
 
 import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.measure.Step;
 import io.kestrel.lab.bench.spread.Purchase;
 import io.kestrel.lab.bench.spread.Shop;
 import java.nio.file.Path;
@@ -76,7 +77,7 @@ final class PeerShop implements Shop {
                 case SOLD -> {
                     if (fanBySeat.put(purchase.seatTag(), purchase.fanTag()) != null)
                         violations.add(purchase.seatTag() + " was sold twice");
-                    call.committed("sale", 1, conflicts);
+                    call.committed(Step.SALE, 1, conflicts);
                 }
                 case REFUSED -> call.declined(conflicts);
                 case CONFLICT -> attempt(purchase, call, conflicts + 1);

@@ -1,8 +1,8 @@
 package io.kestrel.lab.bench.spread;
 
-import io.kestrel.client.decision.Outcome;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.measure.Meter;
+import io.kestrel.lab.bench.measure.Step;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -11,9 +11,6 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
-import io.kestrel.protocol.FromWire;
-import io.kestrel.protocol.Wire;
-import io.kestrel.protocol.direct.RequestCodec;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
@@ -30,7 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sells through {@link BareServer}s, so the nodes get no help against overload. A buyer who is refused leaves. One whose
@@ -41,7 +37,7 @@ final class BareShop extends TestBedShop {
     private final EventLoopGroup loops;
     private final List<BareServer> servers;
 
-    BareShop(TestBed bed, int serverCount) {
+    BareShop(TestBed bed, int serverCount, Protocol protocol) {
         super(bed);
         int threads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
         loops = new MultiThreadIoEventLoopGroup(threads, NioIoHandler.newFactory()) {
@@ -52,8 +48,14 @@ final class BareShop extends TestBedShop {
                         this, executor, io, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), 1);
             }
         };
+        List<String> httpAddresses =
+                bed.cluster().nodes().stream().map(node -> node.spec().http()).toList();
         servers = IntStream.range(0, serverCount)
-                .mapToObj(number -> new BareServer(number, loops.next(), bed.addresses()))
+                .<BareServer>mapToObj(number -> switch (protocol) {
+                    case UNARY -> new UnaryServer(number, loops.next(), bed.addresses());
+                    case HTTP -> new JsonServer(number, loops.next(), httpAddresses);
+                    case BARE, CLIENT -> new StreamServer(number, loops.next(), bed.addresses());
+                })
                 .toList();
     }
 
@@ -62,12 +64,12 @@ final class BareShop extends TestBedShop {
         Meter.Call call = meter().begin(intendedNanos, false);
         if (call == null) return;
         BareServer server = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
-        server.loop.execute(() -> new Buyer(server, purchase, call).read());
+        server.loop().execute(() -> new Buyer(server, purchase, call).read());
     }
 
     @Override
     public void close() {
-        servers.forEach(server -> server.loop.execute(server::close));
+        servers.forEach(server -> server.loop().execute(server::close));
         loops.shutdownGracefully(100, 2_000, TimeUnit.MILLISECONDS);
     }
 
@@ -89,10 +91,9 @@ final class BareShop extends TestBedShop {
 
         void read() {
             Read facts = Read.of(Selection.count(seat), Selection.count(fan)).with(Consistency.ANY);
-            server.send(RequestCodec.read(facts), false, reply -> {
-                if (reply == null) read();
-                else if (reply.hasRead()) decide(FromWire.readResult(reply.getRead()));
-                else call.unanswered(FromWire.refused(reply.getRefused()).toString());
+            server.read(facts, this::decide, failure -> {
+                if (failure instanceof AppendResult.Unknown) read();
+                else call.unanswered(failure.toString());
             });
         }
 
@@ -100,12 +101,7 @@ final class BareShop extends TestBedShop {
             if (facts.first().count() > 0 || facts.matches().get(1).count() >= Purchase.TICKETS_PER_FAN) {
                 Refusal reason = facts.first().count() > 0 ? Refusal.SEAT_TAKEN : Refusal.FAN_LIMIT;
                 // Its read may lag, so the refusal need not be recent.
-                bed.ledger()
-                        .refused(
-                                TicketEvents.sold(order),
-                                new Outcome.Declined<>(reason, facts.head(), conflicts),
-                                Rules.STANDARD,
-                                0);
+                bed.ledger().refused(order, reason, facts.head(), Rules.STANDARD, 0);
                 call.declined(conflicts);
                 return;
             }
@@ -113,11 +109,11 @@ final class BareShop extends TestBedShop {
         }
 
         private void append(Append sale, boolean inDoubt) {
-            server.send(RequestCodec.append(sale), true, reply -> {
-                switch (answerIn(reply)) {
+            server.append(sale, answer -> {
+                switch (answer) {
                     case AppendResult.Committed committed -> {
                         bed.ledger().acknowledged(committed, sale.events());
-                        call.committed("sale", 1, conflicts);
+                        call.committed(Step.SALE, 1, conflicts);
                     }
                     case AppendResult.Conflict _ -> {
                         conflicts++;
@@ -127,17 +123,14 @@ final class BareShop extends TestBedShop {
                     case AppendResult.Unknown _ -> append(sale, true);
                     case AppendResult.Refused refused
                     when inDoubt ->
-                        server.loop.schedule(
-                                () -> append(sale, true), refused.retryAfter().toNanos(), TimeUnit.NANOSECONDS);
+                        server.loop()
+                                .schedule(
+                                        () -> append(sale, true),
+                                        refused.retryAfter().toNanos(),
+                                        TimeUnit.NANOSECONDS);
                     case AppendResult other -> call.unanswered(other.toString());
                 }
             });
-        }
-
-        private static AppendResult answerIn(Wire.@Nullable Reply reply) {
-            if (reply == null) return new AppendResult.Unknown("the connection broke");
-            if (reply.hasAppend()) return FromWire.appendResult(reply.getAppend());
-            return reply.hasInvalid() ? FromWire.invalid(reply.getInvalid()) : FromWire.refused(reply.getRefused());
         }
     }
 }

@@ -16,9 +16,10 @@ import io.kestrel.lab.bench.report.Target;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
-/** {@code bench overload}: three times the peak rate, first on a healthy cluster and then while its leader dies. */
+/** {@code bench overload}: far more than the peak rate, first on a healthy cluster and then while its leader dies. */
 public final class OverloadScenario implements Scenario {
     private static final Duration LENGTH = Duration.ofSeconds(10);
     private static final Duration WARM_UP = Duration.ofSeconds(35);
@@ -27,18 +28,17 @@ public final class OverloadScenario implements Scenario {
     private static final int SLICES_OF_CALM = 4;
     private static final int SERVERS = 400;
     private static final int BUYERS_PER_SERVER_AT_PEAK = 50;
-    private static final double RUSH = 3;
+
     private static final double CALM = 0.5;
 
     private final List<String> nodeCores;
-    private final boolean bare;
+    private final Protocol protocol;
 
     /**
      * @param nodeCores for {@code taskset}, dealt out to the nodes in turn; with none, nodes are not pinned
-     * @param bare the servers do without our client
      */
-    public OverloadScenario(List<String> nodeCores, boolean bare) {
-        this.bare = bare;
+    public OverloadScenario(List<String> nodeCores, Protocol protocol) {
+        this.protocol = protocol;
         this.nodeCores = List.copyOf(nodeCores);
     }
 
@@ -51,13 +51,14 @@ public final class OverloadScenario implements Scenario {
     public void run(Run run) {
         if (!run.options().connect().isEmpty() || run.options().nodes() < 3)
             throw new ClusterException("Overload needs a cluster of its own, with 3 nodes or more.");
+        boolean bare = protocol != Protocol.CLIENT;
         if (bare && run.options().secure())
             throw new ClusterException("Bare servers speak no TLS. Leave out --secure.");
         int servers = (int) Math.max(1, Math.round(SERVERS * run.options().scale()));
         try (TestBed bed = TestBed.start(run, name(), this::pin, NodeSpec::grpc);
-                Shop shop = bare ? new BareShop(bed, servers) : new KestrelShop(bed, servers);
+                Shop shop = bare ? new BareShop(bed, servers, protocol) : new KestrelShop(bed, servers);
                 var rush = new Rush(shop, run.options().seed())) {
-            new Course(run, bed, shop.meter(), rush, servers * BUYERS_PER_SERVER_AT_PEAK).run();
+            new Course(run, bed, shop.meter(), rush, servers * BUYERS_PER_SERVER_AT_PEAK, protocol).run();
             run.report().audited(shop.audit());
         }
     }
@@ -67,7 +68,7 @@ public final class OverloadScenario implements Scenario {
         return spec.withPrefix("taskset", "-c", nodeCores.get((spec.number() - 1) % nodeCores.size()));
     }
 
-    private record Course(Run bench, TestBed bed, Meter meter, Rush rush, int buyersAtPeak) {
+    private record Course(Run bench, TestBed bed, Meter meter, Rush rush, int buyersAtPeak, Protocol protocol) {
         void run() {
             Duration length = bench.options().length().orElse(LENGTH);
             Duration half = length.dividedBy(2);
@@ -77,8 +78,8 @@ public final class OverloadScenario implements Scenario {
             Pacer.sleep(half.dividedBy(5));
             List<Phase> calm = rush.measureSlices(SLICE, half.dividedBy(SLICE));
 
-            offer("rush", RUSH * firstPeak);
-            Phase healthy = rush.measure(length);
+            offer("rush", protocol.rush * firstPeak);
+            Phase healthy = meter.measureCosts(() -> Pacer.sleep(length));
             List<Phase> eased = ease(firstPeak, length);
             long elections = term() - firstTerm;
 
@@ -86,14 +87,14 @@ public final class OverloadScenario implements Scenario {
             double peak = Math.max(firstPeak, peak(half.dividedBy(5), half));
             long secondTerm = term();
             LocalNode leader = bed.cluster().leader();
-            offer("rush", RUSH * peak);
+            offer("rush", protocol.rush * peak);
             Pacer.sleep(half);
             bed.timeline().mark("kill " + leader.id());
             leader.kill();
             Phase afterKill = rush.measure(length);
             List<Phase> easedAfterKill = ease(peak, length);
             long electionsAfterKill = term() - secondTerm;
-            // No target rests on it. It shows how much of a shortfall is just the missing node.
+            // Two nodes cannot do the work of three, so this is what the rush after the kill is held against.
             double peakOfTheRest = peak(half.dividedBy(5), length);
             rush.close();
             meter.awaitIdle(PATIENCE);
@@ -106,15 +107,19 @@ public final class OverloadScenario implements Scenario {
                     .toArray()[calm.size() / 2];
             Report report = bench.report();
             Figures.addLoad(report, healthy);
-            report.figure("peakPerSecond", peak)
-                    .figure("offeredPerSecond", RUSH * firstPeak)
-                    .figure("offeredTimesPeak", RUSH * firstPeak / peak)
+            report.figure("protocol", protocol.name().toLowerCase(Locale.ROOT))
+                    .figure("peakPerSecond", peak)
+                    .figure("offeredPerSecond", protocol.rush * firstPeak)
+                    .figure("offeredTimesPeak", protocol.rush * firstPeak / peak)
                     .figure("peakOfSurvivorsPerSecond", peakOfTheRest)
                     .figure("committedAfterKillPerSecond", afterKill.committedPerSecond())
                     .figure("calmP99Ms", normalMs)
                     .figure("longestGapAfterKillMs", afterKill.longestGapMs());
             judge("", healthy.committedPerSecond() / peak, secondsUntilNormal(eased, normalMs));
-            judge("AfterKill", afterKill.committedPerSecond() / peak, secondsUntilNormal(easedAfterKill, normalMs));
+            judge(
+                    "AfterKill",
+                    afterKill.committedPerSecond() / peakOfTheRest,
+                    secondsUntilNormal(easedAfterKill, normalMs));
             report.figure("elections", elections)
                     .figure("electionsAfterKill", electionsAfterKill)
                     .target(Target.atMost("elections", (double) elections, 0))
@@ -161,7 +166,7 @@ public final class OverloadScenario implements Scenario {
             bench.report()
                     .figure("shareOfPeak" + suffix, share)
                     .figure("recoverySeconds" + suffix, recoverySeconds)
-                    .target(Target.atLeast("shareOfPeak" + suffix, share, 0.8))
+                    .target(Target.atLeast("shareOfPeak" + suffix, share, protocol.share))
                     .target(Target.atMost("recoverySeconds" + suffix, recoverySeconds, 2));
         }
 

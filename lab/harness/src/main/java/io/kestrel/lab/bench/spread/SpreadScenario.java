@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code bench spread}: the highest rate of simple purchases that keeps their p99 under 50 ms for 30 s. */
@@ -60,49 +61,59 @@ public final class SpreadScenario implements Scenario {
     }
 
     private static double measureKestrel(Run run) {
-        BenchOptions options = run.options();
         Report report = run.report();
-        try (TestBed bed = TestBed.open(run, "Kestrel");
-                var shop = new KestrelShop(bed)) {
-            Phase best = search(run, shop, FIRST_RATE * options.scale());
-            report.audited(shop.audit());
-            if (best == null) {
-                report.figure("unanswered", 0)
-                        .figure("committedPerSecond", 0)
-                        .note("No rate kept the p99 under 50 ms.");
-                return 0;
-            }
-            Figures.addLoad(report, best);
-            Figures.addWaits(report, best.bystanders());
-            report.target(Target.atMost("p99 (ms)", best.bystanders().p99Ms(), Trials.P99_LIMIT_MS));
-            return best.committedPerSecond();
+        if (!run.options().connect().isEmpty())
+            report.note("A cluster that the run did not start keeps the events of every trial.");
+        Trials trials = trials(run, () -> {
+            TestBed bed = TestBed.open(run, "Kestrel");
+            return OwningShop.open(() -> new KestrelShop(bed), bed::close);
+        });
+        Phase best = search(run, trials, FIRST_RATE * run.options().scale());
+        report.audited(trials.violations());
+        if (best == null) {
+            report.figure("unanswered", 0).figure("committedPerSecond", 0).note("No rate kept the p99 under 50 ms.");
+            return 0;
         }
+        Figures.addLoad(report, best);
+        Figures.addWaits(report, best.bystanders());
+        report.target(Target.atMost("p99 (ms)", best.bystanders().p99Ms(), Trials.P99_LIMIT_MS));
+        return best.committedPerSecond();
     }
 
     /** NaN if it could not be measured. A peer's failure is reported, but is not Kestrel's. */
     private static double measurePeer(Run run, Peer peer) {
-        run.say("Starting " + peer.name());
-        Path folder = run.newFolder(peer.name());
-        try (Timeline timeline = run.newTimeline(peer.name());
-                Shop shop = peer.open(folder, new Meter(timeline, new ProcessUse(Map::of), MOST_IN_FLIGHT_AT_PEER))) {
+        Trials trials = trials(run, () -> open(run, peer));
+        try {
             Phase best = search(
-                    run, shop, FIRST_PEER_RATE * Math.min(1, 4 * run.options().scale()));
-            List<String> violations = shop.audit();
-            if (violations.isEmpty()) return best == null ? 0 : best.committedPerSecond();
-            run.report().note(peer.name() + " has no figure, because it failed its audit: " + violations);
+                    run, trials, FIRST_PEER_RATE * Math.min(1, 4 * run.options().scale()));
+            if (trials.violations().isEmpty()) return best == null ? 0 : best.committedPerSecond();
+            run.report().note(peer.name() + " has no figure, because it failed its audit: " + trials.violations());
         } catch (RuntimeException e) {
             run.report().note(peer.name() + " could not be measured: " + e);
-        } finally {
-            Folders.delete(folder);
         }
         return Double.NaN;
     }
 
-    /** With a rate given there is no search, only one long trial, whose figures count even if it fails. */
-    private static @Nullable Phase search(Run run, Shop shop, double firstRate) {
+    private static Shop open(Run run, Peer peer) {
+        run.say("Starting " + peer.name());
+        Path folder = run.newFolder(peer.name());
+        Timeline timeline = run.newTimeline(peer.name());
+        return OwningShop.open(
+                () -> peer.open(folder, new Meter(timeline, new ProcessUse(Map::of), MOST_IN_FLIGHT_AT_PEER)), () -> {
+                    timeline.close();
+                    Folders.delete(folder);
+                });
+    }
+
+    private static Trials trials(Run run, Supplier<Shop> newShop) {
         BenchOptions options = run.options();
-        var trials = new Trials(run, shop, options.length().orElse(LENGTH));
-        trials.warmUp(options.rate().orElse(firstRate), options.warmUp().orElse(WARM_UP));
+        return new Trials(
+                run, newShop, options.warmUp().orElse(WARM_UP), options.length().orElse(LENGTH));
+    }
+
+    /** With a rate given there is no search, only one long trial, whose figures count even if it fails. */
+    private static @Nullable Phase search(Run run, Trials trials, double firstRate) {
+        BenchOptions options = run.options();
         if (options.rate().isPresent()) {
             trials.passes(options.rate().getAsDouble(), true);
             return trials.latest();

@@ -94,13 +94,13 @@ final class Crowd {
     private void record(int buyer, Outcome<Refusal> outcome, long waitNanos, long acknowledgedBefore) {
         switch (outcome) {
             case Outcome.Accepted<Refusal> sale -> {
-                ledger.acknowledged(sale.committed(), TicketEvents.sold(orders.get(buyer)));
+                ledger.acknowledged(sale.committed(), TicketEvents.SOLD, orders.get(buyer));
                 sales.answered(waitNanos);
                 returns.sold(new Booking(orders.get(buyer), sale.committed().last()));
             }
             case Outcome.Declined<Refusal> no -> {
                 if (no.reason() != Refusal.PROMO_USED_UP) ledger.wrongAnswer("a new fan with a free seat got " + no);
-                ledger.refused(TicketEvents.sold(orders.get(buyer)), no, rules, acknowledgedBefore);
+                ledger.refused(orders.get(buyer), no.reason(), no.head(), rules, acknowledgedBefore);
                 refusals.answered(waitNanos);
             }
             case Outcome.Failed<Refusal> failed -> {

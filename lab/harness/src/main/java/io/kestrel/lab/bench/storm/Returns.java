@@ -1,7 +1,9 @@
 package io.kestrel.lab.bench.storm;
 
 import io.kestrel.lab.bench.load.ApplicationServers;
+import io.kestrel.lab.bench.load.Till;
 import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.model.Position;
 import io.kestrel.tickets.Booking;
 import java.time.Duration;
 import java.util.Queue;
@@ -9,7 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Buyers of a crowd who give their use of the code back, earliest first, as when their cards are declined. */
-final class Returns {
+final class Returns implements Till.Receipt {
     static final Duration LENGTH = Duration.ofSeconds(6);
 
     private final Queue<Booking> sales = new ConcurrentLinkedQueue<>();
@@ -34,11 +36,14 @@ final class Returns {
         pacer.repeat(_ -> perSecond, intended -> {
             if (intended - endNanos > 0) return;
             for (owed++; owed > 0 && !sales.isEmpty(); owed--) {
-                servers.any(pacer.random()).refund(sales.remove(), intended).thenAccept(receipt -> {
-                    if (receipt.committedAt() != null) returned.increment();
-                });
+                servers.any(pacer.random()).refund(sales.remove(), intended, this);
             }
         });
+    }
+
+    @Override
+    public void committed(Position last) {
+        returned.increment();
     }
 
     boolean any() {

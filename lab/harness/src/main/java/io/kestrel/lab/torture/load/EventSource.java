@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.http.HttpBodies;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;

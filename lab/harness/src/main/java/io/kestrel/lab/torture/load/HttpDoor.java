@@ -2,6 +2,7 @@ package io.kestrel.lab.torture.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.lab.check.Call;
+import io.kestrel.lab.http.HttpBodies;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;

@@ -2,8 +2,8 @@ package io.kestrel.lab.bench.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Data;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
@@ -217,6 +217,15 @@ class LogAuditTest {
     }
 
     @Test
+    void anOrderStandsForItsEvents() {
+        Order order = Order.of("dan", "opera", "7", "8").withPromo("early").withData(Data.of("paid by card"));
+        ledger.acknowledged(committed(last.head() + 1, 2), TicketEvents.SOLD, order);
+        store(TicketEvents.sold(order));
+
+        assertThat(audit()).isEmpty();
+    }
+
+    @Test
     void refusalsThatWereTruePass() {
         refuse(Order.of("dan", "opera", "2", "3"), Refusal.SEAT_TAKEN, 2, 2);
         refuse(Order.of("ada", "opera", "3", "4", "5", "6", "7"), Refusal.FAN_LIMIT, 3, 0);
@@ -274,8 +283,8 @@ class LogAuditTest {
     }
 
     private void refuse(Order order, Refusal reason, long asOf, long acknowledgedBefore) {
-        var answer = new Outcome.Declined<>(reason, Position.of(START + asOf), 0);
-        ledger.refused(TicketEvents.held(order), answer, RULES, START + acknowledgedBefore);
+
+        ledger.refused(order, reason, Position.of(START + asOf), RULES, START + acknowledgedBefore);
     }
 
     private void assertFound(String violation) {

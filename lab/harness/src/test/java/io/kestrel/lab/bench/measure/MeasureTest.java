@@ -84,7 +84,7 @@ class MeasureTest {
         long intendedInWarmUp = System.nanoTime();
         Pacer.sleepUntil(intendedInWarmUp + 20 * MILLI);
         Phase warmUp = meter.endPhase();
-        begin(intendedInWarmUp, false).committed("sale", 1, 0);
+        begin(intendedInWarmUp, false).committed(Step.SALE, 1, 0);
         Phase measured = meter.endPhase();
 
         assertThat(warmUp.bystanders().p99Ms()).isGreaterThanOrEqualTo(20);
@@ -112,7 +112,7 @@ class MeasureTest {
         Objects.requireNonNull(meter.beginHold(now, false)).declined(0);
         Objects.requireNonNull(meter.beginHold(now, true)).declined(0);
         Objects.requireNonNull(meter.beginHold(now + 11 * MILLI, false)).declined(0);
-        begin(now, false).committed("release", 1, 0);
+        begin(now, false).committed(Step.RELEASE, 1, 0);
 
         assertThat(meter.endPhase().bystandersInRush().count()).isEqualTo(1);
     }

@@ -1,4 +1,4 @@
-package io.kestrel.lab.torture.load;
+package io.kestrel.lab.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
@@ -29,15 +29,15 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 
 /** The JSON of the HTTP routes, as any user would write it: with none of the server's code. */
-final class HttpBodies {
+public final class HttpBodies {
     /** By default each thread keeps buffers of its own, and here each errand is a thread. */
-    static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+    public static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
             .build());
 
     private HttpBodies() {}
 
-    static Map<String, Object> append(Append append) {
+    public static Map<String, Object> append(Append append) {
         return Map.of(
                 "events",
                 append.events().stream().map(HttpBodies::event).toList(),
@@ -49,7 +49,7 @@ final class HttpBodies {
                 append.wantsMissed());
     }
 
-    static Map<String, Object> group(Group group) {
+    public static Map<String, Object> group(Group group) {
         return Map.of(
                 "shared",
                 condition(group.shared()),
@@ -57,7 +57,7 @@ final class HttpBodies {
                 group.members().stream().map(HttpBodies::append).toList());
     }
 
-    static Map<String, Object> read(Read read) {
+    public static Map<String, Object> read(Read read) {
         List<Map<String, Object>> queries =
                 read.selections().stream().map(HttpBodies::selection).toList();
         if (read.consistency().equals(Consistency.ANY)) return Map.of("queries", queries, "consistency", "any");
@@ -66,12 +66,15 @@ final class HttpBodies {
         return Map.of("queries", queries);
     }
 
-    static AppendResult toAppendResult(JsonNode answer) {
+    public static AppendResult toAppendResult(JsonNode answer) {
         String message = answer.path("message").asText();
         return switch (answer.path("error").asText()) {
             case "" -> toCommitted(answer);
             case "conflict" -> toConflict(answer);
-            case "refused" -> new AppendResult.Refused(message, Duration.ZERO);
+            case "refused" ->
+                new AppendResult.Refused(
+                        message,
+                        Duration.ofMillis(answer.path("retryAfterMillis").asLong()));
             case "unknown" -> new AppendResult.Unknown(message);
             case "invalid" ->
                 new AppendResult.Invalid(
@@ -83,14 +86,14 @@ final class HttpBodies {
         };
     }
 
-    static AppendResult.Committed toCommitted(JsonNode answer) {
+    public static AppendResult.Committed toCommitted(JsonNode answer) {
         return new AppendResult.Committed(
                 position(answer, "first"),
                 position(answer, "last"),
                 answer.path("duplicate").asBoolean());
     }
 
-    static ReadResult toReadResult(JsonNode answer) {
+    public static ReadResult toReadResult(JsonNode answer) {
         List<Matches> matches = answer.get("results")
                 .valueStream()
                 .map(found -> found.has("count")
@@ -100,7 +103,7 @@ final class HttpBodies {
         return new ReadResult(position(answer, "head"), matches);
     }
 
-    static Position position(JsonNode object, String field) {
+    public static Position position(JsonNode object, String field) {
         return Position.of(object.required(field).asLong());
     }
 
@@ -123,7 +126,7 @@ final class HttpBodies {
         return holder.get("events").valueStream().map(HttpBodies::toEvent).toList();
     }
 
-    static StoredEvent toEvent(JsonNode json) {
+    public static StoredEvent toEvent(JsonNode json) {
         Data data = json.has("dataBase64")
                 ? Data.wrap(Base64.getDecoder().decode(json.get("dataBase64").asText()))
                 : Data.of(json.get("data").asText());
@@ -174,7 +177,7 @@ final class HttpBodies {
         return json;
     }
 
-    static Map<String, Object> query(Query query) {
+    public static Map<String, Object> query(Query query) {
         return Map.of(
                 "items",
                 query.items().stream()

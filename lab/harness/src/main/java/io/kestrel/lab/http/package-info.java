@@ -1,0 +1,2 @@
+/** What the benchmarks and the fault runs need to call the HTTP routes. */
+package io.kestrel.lab.http;
