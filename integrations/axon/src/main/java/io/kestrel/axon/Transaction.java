@@ -72,8 +72,7 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
             case AppendResult.Invalid invalid ->
                 throw new EventStoreException(
                         "Kestrel rejects these events. " + invalid.field() + ": " + invalid.message());
-            case AppendResult.Declined declined ->
-                throw new EventStoreException("Kestrel declines these events: " + declined.explanation());
+            case AppendResult.Declined declined -> throw new AppendDeclinedException(declined);
             case AppendResult.Unknown unknown ->
                 throw new EventStoreException(
                         "These events may or may not commit (%s). Look up the key %s before sending them again."

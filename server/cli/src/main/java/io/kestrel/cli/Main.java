@@ -6,10 +6,12 @@ import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.node.NodeCommand;
+import io.kestrel.cli.remote.AbandonCommand;
 import io.kestrel.cli.remote.AppendCommand;
 import io.kestrel.cli.remote.InitCommand;
 import io.kestrel.cli.remote.MemberCommand;
 import io.kestrel.cli.remote.ReadCommand;
+import io.kestrel.cli.remote.RuleCommand;
 import io.kestrel.cli.remote.StatusCommand;
 import io.kestrel.cli.remote.TailCommand;
 import io.kestrel.cli.remote.VerifyCommand;
@@ -50,7 +52,8 @@ import picocli.CommandLine.ScopeType;
           kestrel down
 
         Exit codes:
-          0 done, 1 failed, 2 invalid, 3 conflict, 4 unavailable, 5 outcome unknown""")
+          0 done, 1 failed, 2 invalid, 3 conflict, 4 unavailable, 5 outcome unknown,
+          6 declined""")
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             UpCommand.class,
@@ -58,9 +61,11 @@ public final class Main {
             NodeCommand.class,
             InitCommand.class,
             AppendCommand.class,
+            AbandonCommand.class,
             ReadCommand.class,
             TailCommand.class,
             StatusCommand.class,
+            RuleCommand.class,
             MemberCommand.class,
             VerifyCommand.class,
             BackupCommand.class,

@@ -294,7 +294,7 @@ class HttpAppendTest extends GatewayTest {
         assertThat(store.adminSteps)
                 .containsExactly("found", "add n4 h:4", "transfer null", "vouch", "vouch", "vouch at a loss");
         assertThat(post("/v1/admin/remove-voter", "{'id':'n1'}").json())
-                .isEqualTo(json("{'error':'declined','message':'n1 is the last voter'}"));
+                .isEqualTo(json("{'error':'rejected','message':'n1 is the last voter'}"));
     }
 
     @Test

@@ -64,6 +64,7 @@ final class MemoryStore implements EventStore, Administration {
     final Queue<AppendResult> nextAnswers = new ConcurrentLinkedQueue<>();
 
     volatile long readNanos;
+    final List<RuleChange> ruleChanges = new CopyOnWriteArrayList<>();
     volatile boolean ready = true;
     final AtomicInteger stalledThreads = new AtomicInteger();
     volatile Member leader = SELF;
@@ -220,7 +221,8 @@ final class MemoryStore implements EventStore, Administration {
 
     @Override
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
+        ruleChanges.add(change);
+        return snapshot(Consistency.FRESH, caller).thenApply(Snapshot::head);
     }
 
     @Override

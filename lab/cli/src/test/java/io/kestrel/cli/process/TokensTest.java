@@ -82,7 +82,7 @@ class TokensTest extends SecureProcessTest {
             ManagedChannel channel = channel(secrets().secret(grant));
             for (String method : methods) {
                 boolean forAdmins = method.contains("Admin/") && !method.endsWith("/Status");
-                boolean forbidden = forAdmins || (method.endsWith("/Append") && grant == Grant.READ);
+                boolean forbidden = forAdmins || (method.matches(".*/(Append|Abandon)") && grant == Grant.READ);
                 Status.Code code = call(channel, method);
                 if (forbidden) assertThat(code).as("%s by %s", method, grant).isEqualTo(Status.Code.PERMISSION_DENIED);
                 else
@@ -110,14 +110,15 @@ class TokensTest extends SecureProcessTest {
                 .filter(route -> !List.of("/healthz", "/readyz").contains(route.group(1)))
                 .map(route -> route.group(2).toUpperCase(Locale.ROOT) + " " + route.group(1))
                 .collect(Collectors.toCollection(ArrayList::new));
-        routes.addAll(List.of("GET /dcb/read", "POST /dcb/append"));
+        routes.addAll(List.of(
+                "GET /dcb/read", "POST /dcb/append", "GET /v1/rules/a", "PUT /v1/rules/a", "DELETE /v1/rules/a"));
         assertThat(routes).contains("POST /v1/append", "GET /v1/subscribe", "POST /v1/admin/vouch");
 
         for (String route : routes) {
             assertThat(codeOf(route, null)).as(route).isEqualTo(401);
             assertThat(codeOf(route, Token.newSecret())).as(route).isEqualTo(401);
-            boolean forAdmins = route.contains("/admin/");
-            boolean writes = route.endsWith("/append") || route.endsWith("/group");
+            boolean forAdmins = route.contains("/admin/") || route.matches("(PUT|DELETE) .*");
+            boolean writes = route.matches(".*/(append|group|abandon)");
             assertThat(codeOf(route, reader) == 403)
                     .as("%s is closed to readers", route)
                     .isEqualTo(forAdmins || writes);

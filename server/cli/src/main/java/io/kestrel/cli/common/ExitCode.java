@@ -8,6 +8,7 @@ public final class ExitCode {
     public static final int CONFLICT = 3;
     public static final int UNAVAILABLE = 4;
     public static final int UNKNOWN = 5;
+    public static final int DECLINED = 6;
 
     private ExitCode() {}
 }

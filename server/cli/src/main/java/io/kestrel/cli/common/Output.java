@@ -3,6 +3,7 @@ package io.kestrel.cli.common;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -18,6 +19,12 @@ public final class Output {
 
     public void result(Supplier<String> forPeople, Supplier<JsonNode> forPrograms) {
         out().println(json ? forPrograms.get().toString() : forPeople.get());
+    }
+
+    /** For a list, which people get as one text. */
+    public void results(Supplier<String> forPeople, Supplier<Stream<? extends JsonNode>> forPrograms) {
+        if (json) forPrograms.get().forEach(out()::println);
+        else out().println(forPeople.get());
     }
 
     public void note(String text) {

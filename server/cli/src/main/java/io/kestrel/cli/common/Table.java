@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Text in columns. */
 public final class Table {
@@ -19,14 +20,16 @@ public final class Table {
 
     @Override
     public String toString() {
-        return rows.stream().map(this::format).collect(Collectors.joining("\n"));
+        int[] widths =
+                IntStream.range(0, rows.getFirst().size()).map(this::width).toArray();
+        return rows.stream().map(row -> format(row, widths)).collect(Collectors.joining("\n"));
     }
 
-    private String format(List<String> row) {
+    private static String format(List<String> row, int[] widths) {
         var line = new StringBuilder();
         for (int column = 0; column < row.size(); column++) {
             String cell = row.get(column);
-            line.append(cell).repeat(' ', width(column) - cell.length() + 2);
+            line.append(cell).repeat(' ', widths[column] - cell.length() + 2);
         }
         return line.toString().stripTrailing();
     }

@@ -58,10 +58,14 @@ public final class NodeHttp {
     }
 
     public Answer post(String path, String json) throws IOException {
+        return send("POST", path, json);
+    }
+
+    public Answer send(String method, String path, String json) throws IOException {
         return send(request(path)
                 .timeout(CALL_TIMEOUT)
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(json)));
+                .method(method, HttpRequest.BodyPublishers.ofString(json)));
     }
 
     /** Empty if the node is down, frozen or not listening yet. */

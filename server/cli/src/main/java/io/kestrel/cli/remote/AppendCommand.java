@@ -1,24 +1,15 @@
 package io.kestrel.cli.remote;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
-import io.kestrel.model.AppendResult;
-import io.kestrel.model.AppendResult.BrokenClause;
-import io.kestrel.model.AppendResult.Committed;
-import io.kestrel.model.AppendResult.Conflict;
-import io.kestrel.model.AppendResult.Invalid;
-import io.kestrel.model.AppendResult.Refused;
-import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.io.IOException;
@@ -27,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,17 +28,17 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "append",
         sortOptions = false,
-        description = "Append an event, on a condition if you like.",
+        description = "Append an event, on a condition or within limits if you like.",
         footer = "%n" + QuerySyntax.HELP + """
 
 
         Examples:
           kestrel append SeatSold --tag seat:A1 --tag fan:ada --data '{"price":80}'
           kestrel append SeatSold --tag seat:A2 --unless tag=seat:A2
-          kestrel append CodeUsed --tag code:X --unless tag=code:X --tolerate 9999
+          kestrel append CodeUsed --tag code:X --limit tag=code:X --at-most 10000
 
         Exit codes:
-          0 committed, 2 invalid, 3 conflict, 4 refused, 5 outcome unknown""")
+          0 committed, 2 invalid, 3 conflict, 4 refused, 5 outcome unknown, 6 declined""")
 public final class AppendCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TYPE", description = "The event's type.")
     String type = "";
@@ -81,6 +74,9 @@ public final class AppendCommand implements Callable<Integer> {
     @Option(names = "--tolerate", paramLabel = "N", description = "--unless allows this many matches.")
     long tolerate;
 
+    @ArgGroup(exclusive = false, multiplicity = "0..*")
+    List<LimitOptions> limits = new ArrayList<>();
+
     @Option(
             names = {"-k", "--key"},
             paramLabel = "KEY",
@@ -93,13 +89,44 @@ public final class AppendCommand implements Callable<Integer> {
     @Mixin
     Output output = new Output();
 
+    static final class LimitOptions {
+        @Option(
+                names = "--limit",
+                required = true,
+                paramLabel = "QUERY",
+                converter = QuerySyntax.class,
+                description = "Decline if more than --at-most events would match this. Each use adds a limit.")
+        Query taken = Query.ALL;
+
+        @Option(names = "--at-most", required = true, paramLabel = "N", description = "For the --limit before it.")
+        long atMost;
+
+        @Option(
+                names = "--returned",
+                paramLabel = "QUERY",
+                converter = QuerySyntax.class,
+                description = "Each event that matches this gives a unit of that limit back.")
+        @Nullable
+        Query returned;
+
+        Limit toLimit() {
+            if (returned != null && returned.items().isEmpty())
+                throw CommandFailure.invalid("--returned cannot be '*'. Name the types that give a unit back.");
+            Limit limit = Limit.atMost(atMost, taken);
+            return returned == null ? limit : limit.less(returned);
+        }
+    }
+
     @Override
     public Integer call() throws IOException {
         Event event = Event.of(type, tags, data.equals("-") ? Data.wrap(System.in.readAllBytes()) : Data.of(data))
                 .withMetadata(metadata);
-        Append append = Append.of(event).onlyIf(condition()).withKey(key);
+        Append append = Append.of(event)
+                .onlyIf(condition())
+                .within(limits.stream().map(LimitOptions::toLimit).toList())
+                .withKey(key);
         try (KestrelClient client = connection.open()) {
-            return report(client.append(append));
+            return AnswerReport.of(client.append(append), key).print(output, key);
         }
     }
 
@@ -110,50 +137,5 @@ public final class AppendCommand implements Callable<Integer> {
         return new Condition(unless.stream()
                 .map(query -> new Clause(query, Position.of(after), tolerate))
                 .toList());
-    }
-
-    private int report(AppendResult result) {
-        ObjectNode json = JsonNodeFactory.instance.objectNode();
-        return switch (result) {
-            case Committed(Position first, Position last, boolean duplicate) ->
-                say(
-                        ExitCode.OK,
-                        "Committed at " + first + (duplicate ? ", by an earlier append with this key." : "."),
-                        json.put("answer", "committed")
-                                .put("first", first.value())
-                                .put("last", last.value())
-                                .put("duplicate", duplicate));
-            case Conflict conflict
-            when conflict.cause() instanceof BrokenClause(int clause, Position position) ->
-                say(
-                        ExitCode.CONFLICT,
-                        "Conflict: the event at " + position + " breaks clause " + clause + ". Nothing was appended.",
-                        json.put("answer", "conflict").put("clause", clause).put("position", position.value()));
-            case Conflict other -> throw new IllegalStateException("a lone append got " + other);
-            case Refused refused ->
-                say(
-                        ExitCode.UNAVAILABLE,
-                        "Refused, so nothing was appended: " + refused.reason(),
-                        json.put("answer", "refused").put("message", refused.reason()));
-            case AppendResult.Declined declined ->
-                say(ExitCode.FAILED, "Declined: " + declined.explanation(), json.put("answer", "declined"));
-            case Unknown(String reason) ->
-                say(
-                        ExitCode.UNKNOWN,
-                        "It may or may not commit: " + reason + "\nTo settle it, repeat this command with --key " + key,
-                        json.put("answer", "unknown").put("message", reason));
-            case Invalid invalid ->
-                say(
-                        ExitCode.INVALID,
-                        "Invalid " + invalid.field() + ": " + invalid.message(),
-                        json.put("answer", "invalid")
-                                .put("field", invalid.field())
-                                .put("message", invalid.message()));
-        };
-    }
-
-    private int say(int exitCode, String text, ObjectNode json) {
-        output.result(() -> text, () -> json.put("key", key));
-        return exitCode;
     }
 }

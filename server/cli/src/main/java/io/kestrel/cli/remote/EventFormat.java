@@ -31,8 +31,12 @@ final class EventFormat {
                         event.type(),
                         String.join(" ", event.tags()),
                         text(event.data()).orElse("(" + event.data() + ")"));
-        // Whoever wrote the event must not get to move the reader's cursor, or forge a line.
-        return line.replaceAll("\\p{Cc}", "·").stripTrailing();
+        return printable(line).stripTrailing();
+    }
+
+    /** Whoever wrote an event must not get to move the reader's cursor, or forge a line. */
+    static String printable(String text) {
+        return text.replaceAll("\\p{Cc}", "·");
     }
 
     private static JsonNode toJson(StoredEvent stored) {

@@ -8,6 +8,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -16,6 +17,7 @@ import io.kestrel.protocol.FromWire;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,25 +30,20 @@ final class FromJson {
 
     private FromJson() {}
 
-    static Append append(JsonIn in) {
-        return keyedAppend(in, null);
+    /** A lone append with a key in neither its body nor its header gets one that nobody else has seen. */
+    static Append loneAppend(JsonIn in, @Nullable String headerKey) {
+        return readAppend(in, headerKey, true);
     }
 
-    /** An append with a key in neither its body nor its header is given a new one. */
-    static Append keyedAppend(JsonIn in, @Nullable String headerKey) {
-        List<Event> events = List.of();
-        Condition condition = Condition.NONE;
-        String key = headerKey;
-        boolean wantsMissed = false;
-        for (String field : in.fields("events", "condition", "key", "wantsMissed")) {
-            switch (field) {
-                case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
-                case "condition" -> condition = condition(in);
-                case "key" -> key = key(in, headerKey);
-                default -> wantsMissed = in.flag();
-            }
-        }
-        return new Append(events, condition, key == null ? Keys.next() : key, wantsMissed);
+    static Append append(JsonIn in) {
+        return readAppend(in, null, false);
+    }
+
+    /** The key to abandon. */
+    static String abandon(JsonIn in, @Nullable String headerKey) {
+        String key = Objects.requireNonNullElse(headerKey, "");
+        for (String _ : in.fields("key")) key = key(in, headerKey);
+        return key;
     }
 
     static Group group(JsonIn in) {
@@ -104,6 +101,39 @@ final class FromJson {
             }
         }
         return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata);
+    }
+
+    private static Append readAppend(JsonIn in, @Nullable String headerKey, boolean lone) {
+        List<Event> events = List.of();
+        Condition condition = Condition.NONE;
+        List<Limit> limits = List.of();
+        String key = headerKey;
+        boolean wantsMissed = false;
+        for (String field : in.fields("events", "condition", "limits", "key", "wantsMissed")) {
+            switch (field) {
+                case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
+                case "condition" -> condition = condition(in);
+                case "limits" -> limits = in.list(Limits.QUERY_ITEMS, FromJson::limit);
+                case "key" -> key = key(in, headerKey);
+                default -> wantsMissed = in.flag();
+            }
+        }
+        return new Append(events, condition, limits, key == null ? Keys.next() : key, wantsMissed, lone && key == null);
+    }
+
+    private static Limit limit(JsonIn in) {
+        Query taken = new Query(List.of());
+        Query returned = taken;
+        Long atMost = null;
+        for (String field : in.fields("taken", "returned", "atMost")) {
+            switch (field) {
+                case "taken" -> taken = query(in);
+                case "returned" -> returned = query(in);
+                default -> atMost = in.wholeNumber();
+            }
+        }
+        if (atMost == null) throw in.malformed("has no atMost; say how high the balance may go");
+        return new Limit(taken, returned, atMost);
     }
 
     private static String key(JsonIn in, @Nullable String headerKey) {

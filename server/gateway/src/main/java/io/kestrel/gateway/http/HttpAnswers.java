@@ -3,9 +3,13 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.BrokenLimit;
+import io.kestrel.model.AppendResult.BrokenRule;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Missed;
@@ -19,8 +23,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** The five answers as HTTP statuses and JSON. Every failure has an {@code error} and a {@code message}. */
+/** The six answers as HTTP statuses and JSON. Every failure has an {@code error} and a {@code message}. */
 final class HttpAnswers {
     private HttpAnswers() {}
 
@@ -45,9 +50,22 @@ final class HttpAnswers {
                 })));
     }
 
+    /** The earlier positions are nested, so that no careless client takes them for its own. */
+    static void sendKeyReused(Response response, Invalid answer, @Nullable Committed earlier) {
+        response.json(
+                statusOf(answer, response),
+                out -> out.object(() -> {
+                    invalid(out, answer);
+                    if (earlier != null)
+                        out.name("earlier")
+                                .object(() ->
+                                        out.field("first", earlier.first()).field("last", earlier.last()));
+                }));
+    }
+
     static void sendFailure(Response response, RuntimeException failure) {
         if (failure instanceof AdminRejectedException) {
-            sendError(response, HttpResponseStatus.CONFLICT, "declined", String.valueOf(failure.getMessage()));
+            sendError(response, HttpResponseStatus.CONFLICT, "rejected", String.valueOf(failure.getMessage()));
             return;
         }
         RuntimeException reason = AdmissionControl.explain(failure);
@@ -67,7 +85,7 @@ final class HttpAnswers {
         return switch (answer) {
             case Committed _ -> HttpResponseStatus.OK;
             case Conflict _ -> HttpResponseStatus.CONFLICT;
-            case AppendResult.Declined _ -> HttpResponseStatus.PRECONDITION_FAILED;
+            case Declined _ -> HttpResponseStatus.PRECONDITION_FAILED;
             case Unknown _ -> HttpResponseStatus.GATEWAY_TIMEOUT;
             case Refused refused -> {
                 response.header(
@@ -99,17 +117,37 @@ final class HttpAnswers {
                     out.field("error", "refused")
                             .field("message", reason)
                             .field("retryAfterMillis", retryAfter.toMillis());
-                case AppendResult.Declined declined ->
-                    out.field("error", "declined").field("message", declined.explanation());
+                case Declined declined -> declined(out.field("error", "declined"), declined);
                 case Unknown(String reason) ->
                     out.field("error", "unknown").field("message", reason).field("key", key);
-                case Invalid(Invalid.Kind kind, String field, String message) ->
-                    out.field("error", "invalid")
-                            .field("kind", kind.name().toLowerCase(Locale.ROOT))
-                            .field("field", field)
-                            .field("message", field + " " + message);
+                case Invalid invalid -> invalid(out, invalid);
             }
         });
+    }
+
+    static void declined(JsonOut out, Declined declined) {
+        out.field("message", declined.explanation());
+        switch (declined.reason()) {
+            case BrokenLimit(int limit, String tag, long balance, long atMost) ->
+                out.field("limit", limit)
+                        .field("tag", tag)
+                        .field("balance", balance)
+                        .field("atMost", atMost);
+            case BrokenRule(String rule, String tag, long balance, long atMost) ->
+                out.field("rule", rule)
+                        .field("tag", tag)
+                        .field("balance", balance)
+                        .field("atMost", atMost);
+            case Abandoned() -> out.field("abandoned", true);
+        }
+        out.field("position", declined.position()).field("duplicate", declined.duplicate());
+    }
+
+    private static void invalid(JsonOut out, Invalid invalid) {
+        out.field("error", "invalid")
+                .field("kind", invalid.kind().name().toLowerCase(Locale.ROOT))
+                .field("field", invalid.field())
+                .field("message", invalid.field() + " " + invalid.message());
     }
 
     private static void conflict(JsonOut out, Conflict conflict) {

@@ -41,6 +41,7 @@ public final class HttpServer implements AutoCloseable {
             Administration admin) {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
         routes.addAll(AdminRoutes.all(admission.store(), admin));
+        routes.addAll(new RuleRoutes(admin).all());
         routes.addAll(DcbRoutes.all());
         routes.add(OpenApi.route());
         routes.add(MetricsRoute.of(admission, admin));

@@ -13,6 +13,12 @@ record Reach(boolean fresh, Position atLeast) {
         return new Reach(fresh == null ? atLeast == null : fresh, atLeast == null ? Position.START : atLeast);
     }
 
+    /** From the parameters of a GET. */
+    static Reach of(Request request) {
+        String consistency = request.parameter("consistency");
+        return of(consistency == null ? null : isFresh(consistency), request.position("atLeast"));
+    }
+
     static boolean isFresh(String consistency) {
         return switch (consistency) {
             case "fresh" -> true;

@@ -97,6 +97,11 @@ final class Request {
         return path;
     }
 
+    /** What stands for {@link Route#NAME}. */
+    String lastSegment() {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+
     boolean hasBody() {
         return body.length > 0;
     }

@@ -46,6 +46,10 @@ record Route(HttpMethod method, String path, List<String> parameters, boolean bl
         return method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
     }
 
+    Route taking(String... newParameters) {
+        return new Route(method, path, List.of(newParameters), blocks, needs, handler);
+    }
+
     Route needing(Grant grant) {
         return new Route(method, path, parameters, blocks, grant, handler);
     }

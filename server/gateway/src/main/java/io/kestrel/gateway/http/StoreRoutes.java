@@ -31,6 +31,7 @@ final class StoreRoutes {
                 Route.post("/v1/group", StoreRoutes::group)
                         .needing(Grant.APPEND)
                         .nonBlocking(),
+                Route.post("/v1/abandon", StoreRoutes::abandon).needing(Grant.APPEND),
                 Route.post("/v1/read", (request, call, response) -> read(request.json(FromJson::read), call, response))
                         .needing(Grant.READ),
                 Route.post(
@@ -42,8 +43,35 @@ final class StoreRoutes {
     }
 
     private static void append(Request request, Call call, Response response) {
-        Append append = request.json(in -> FromJson.keyedAppend(in, request.idempotencyKey()));
-        response.when(call.submit(append), answer -> HttpAnswers.send(response, answer, append.key()));
+        Append append = request.json(in -> FromJson.loneAppend(in, request.idempotencyKey()));
+        response.when(call.submit(append), answer -> {
+            if (isKeyReused(answer))
+                call.start(() -> sendKeyReused((AppendResult.Invalid) answer, append.key(), call, response));
+            else HttpAnswers.send(response, answer, append.key());
+        });
+    }
+
+    private static boolean isKeyReused(AppendResult answer) {
+        return answer instanceof AppendResult.Invalid invalid && invalid.kind() == AppendResult.Invalid.Kind.KEY_REUSED;
+    }
+
+    private static void sendKeyReused(AppendResult.Invalid answer, String key, Call call, Response response) {
+        AppendResult.Committed earlier;
+        try {
+            earlier = call.lookUp(key, Consistency.FRESH).committed();
+        } catch (RuntimeException _) {
+            // The answer is final without it.
+            earlier = null;
+        }
+        HttpAnswers.sendKeyReused(response, answer, earlier);
+    }
+
+    private static void abandon(Request request, Call call, Response response) {
+        String headerKey = request.idempotencyKey();
+        String key = headerKey != null && !request.hasBody()
+                ? headerKey
+                : request.json(in -> FromJson.abandon(in, headerKey));
+        HttpAnswers.send(response, call.abandon(key), key);
     }
 
     private static void group(Request request, Call call, Response response) {
@@ -98,13 +126,13 @@ final class StoreRoutes {
 
     private static void lookUp(Request request, Call call, Response response) {
         String key = Objects.requireNonNullElse(request.parameter("key"), "");
-        String consistency = request.parameter("consistency");
-        Reach reach = Reach.of(consistency == null ? null : Reach.isFresh(consistency), request.position("atLeast"));
-        KeyLookup lookup = reach.satisfy(wanted -> call.lookUp(key, wanted), KeyLookup::head);
+        KeyLookup lookup = Reach.of(request).satisfy(wanted -> call.lookUp(key, wanted), KeyLookup::head);
         AppendResult.Committed committed = lookup.committed();
         response.json(out -> out.object(() -> {
             out.field("committed", committed != null);
             if (committed != null) out.field("first", committed.first()).field("last", committed.last());
+            if (lookup.declined() instanceof AppendResult.Declined declined)
+                out.name("declined").object(() -> HttpAnswers.declined(out, declined));
             out.field("head", lookup.head());
         }));
     }

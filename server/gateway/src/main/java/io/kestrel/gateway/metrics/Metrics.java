@@ -53,7 +53,8 @@ public final class Metrics {
     }
 
     private void addTraffic() {
-        for (String answer : List.of("committed", "duplicate", "conflict", "refused", "unknown", "invalid")) {
+        for (String answer :
+                List.of("committed", "duplicate", "conflict", "declined", "refused", "unknown", "invalid")) {
             counter(
                     "appends",
                     "Appends from this node's clients, by answer",
@@ -81,6 +82,8 @@ public final class Metrics {
                 "requests_shed",
                 "Requests refused by admission control, since their connection had too much waiting or in flight",
                 admission::shed);
+        gauge("rules", "Rules in force", detail("rules.count"));
+        registry.getPrometheusRegistry().register(new RuleDeclines(() -> figures));
         gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
         gauge("in_flight_bytes", "Bytes held by requests and unwritten answers", admission::bytesInFlight);
         gauge("append_queue_bytes", "Bytes of appends that wait for the sequencer", detail("waitingAppendBytes"));

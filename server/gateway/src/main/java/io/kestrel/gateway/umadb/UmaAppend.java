@@ -8,6 +8,7 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
@@ -57,8 +58,7 @@ final class UmaAppend {
                 case AppendResult.Conflict conflict -> reconsider((AppendResult.BrokenClause) conflict.cause());
                 case AppendResult.Refused refused ->
                     throw new UnavailableException(refused.reason(), refused.retryAfter());
-                case AppendResult.Declined declined ->
-                    throw InvalidRequestException.malformed("events", declined.explanation());
+                case AppendResult.Declined declined -> throw UmaWire.declined(declined);
                 case AppendResult.Unknown unknown -> throw UmaWire.unknown(unknown.reason(), key);
                 case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
             }
@@ -71,15 +71,18 @@ final class UmaAppend {
         if (tracking == null) return new Append(events, new Condition(clauses), key, false);
         var view = new UmaView(call);
         Tracking latest = view.tracked(tracking.source());
-        // What stands in the way may be this very append's earlier success, and then the store answers for the key.
-        if (latest != null
-                && !tracking.isAfter(latest)
-                && call.lookUp(key, Consistency.atLeast(view.head())).committed() == null) {
+        // What stands in the way may be this very append's earlier success. The store answers for a key that it knows.
+        if (latest != null && !tracking.isAfter(latest) && !isSettled(view.head())) {
             throw UmaWire.integrityError(
                     "non-increasing tracking position: this source is at " + Long.toUnsignedString(latest.position()));
         }
         clauses.add(Clause.noneAfter(Tracking.ofSource(tracking.source()), view.head()));
         return new Append(tracking.stamp(events), new Condition(clauses), key, false);
+    }
+
+    private boolean isSettled(Position head) {
+        KeyLookup known = call.lookUp(key, Consistency.atLeast(head));
+        return known.committed() != null || known.declined() != null;
     }
 
     private void reconsider(AppendResult.BrokenClause broken) {

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.ProtoUtils;
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
@@ -87,6 +88,17 @@ final class UmaWire {
 
     static StatusRuntimeException integrityError(String message) {
         return error(Status.FAILED_PRECONDITION, Uma.ErrorResponse.Kind.INTEGRITY, message);
+    }
+
+    /** Not an integrity error, on which a client would read again and retry for ever. */
+    static StatusRuntimeException declined(AppendResult.Declined answer) {
+        return error(
+                Status.INVALID_ARGUMENT,
+                Uma.ErrorResponse.Kind.INVALID_ARGUMENT,
+                "declined: " + answer.explanation()
+                        + (answer.duplicate()
+                                ? "; this very request was declined before, so give its events new UUIDs to try again"
+                                : ""));
     }
 
     static StatusRuntimeException unknown(String reason, String key) {

@@ -13,7 +13,7 @@ paths:
   /v1/append:
     post:
       operationId: append
-      summary: Append events, if a condition holds
+      summary: Append events, if a condition holds and no limit or rule is broken
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Append"}}}}
       responses:
@@ -22,6 +22,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}
         "409":
           description: Conflict. No copy of this request can ever commit.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
+        "412":
+          description: Declined by a limit or a rule. The key is closed; try again with a new one.
           content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
         "504":
           description: Unknown. Send the same request with the returned key to settle it.
@@ -53,6 +56,23 @@ paths:
           content:
             application/json:
               schema: {oneOf: [{$ref: "#/components/schemas/GroupResult"}, {$ref: "#/components/schemas/Failure"}]}
+  /v1/abandon:
+    post:
+      operationId: abandon
+      summary: Close a key, so that nothing can ever commit with it
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {key: {$ref: "#/components/schemas/Name"}}}
+      responses:
+        "200":
+          description: Too late. It has committed, at these positions.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}
+        "412":
+          description: The key is closed, by this call or an earlier Declined.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/read:
     post:
       operationId: read
@@ -118,7 +138,7 @@ paths:
         - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Position"}}
       responses:
         "200":
-          description: Its positions, if it was committed by `head`.
+          description: Its positions, if it was committed by `head`, or why it is closed.
           content:
             application/json:
               schema:
@@ -126,6 +146,7 @@ paths:
                 required: [committed, head]
                 properties:
                   committed: {type: boolean}
+                  declined: {$ref: "#/components/schemas/Declined"}
                   first: {$ref: "#/components/schemas/Position"}
                   last: {$ref: "#/components/schemas/Position"}
                   head: {$ref: "#/components/schemas/Position"}
@@ -143,6 +164,81 @@ paths:
         "200":
           description: Server-sent events. Each has its position as `id` and a StoredEvent as `data`.
           content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/rules:
+    get:
+      operationId: listRules
+      summary: The rules in force, in the order of their names
+      parameters:
+        - {name: after, in: query, description: Only names after this., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
+        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Position"}}
+      responses:
+        "200":
+          description: The rules.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules, truncated, head]
+                properties:
+                  rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+                  truncated: {type: boolean, description: "`limit` cut the list short."}
+                  head: {$ref: "#/components/schemas/Position"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/rules/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}]
+    get:
+      operationId: getRule
+      summary: One rule
+      parameters:
+        - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
+        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Position"}}
+      responses:
+        "200":
+          description: The rule.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}
+        "404": {description: There is none of this name.}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: setRule
+      summary: Set a rule, in place of any of the same name
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/RuleChanged"}
+        "504": {$ref: "#/components/responses/RuleChangeUnknown"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: removeRule
+      summary: Remove a rule, if there is one of this name
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      responses:
+        "200": {$ref: "#/components/responses/RuleChanged"}
+        "504": {$ref: "#/components/responses/RuleChangeUnknown"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/admin/check-rule:
+    post:
+      operationId: checkRule
+      summary: One page of the tags whose history already breaks a rule, which need not be in force
+      parameters: [{name: after, in: query, description: "The previous page's `resumeAfter`.", schema: {type: string}}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
+      responses:
+        "200":
+          description: The tags whose balance at `head` is above `atMost` or below zero.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [violations, checked, head]
+                properties:
+                  violations:
+                    type: array
+                    items: {type: object, properties: {tag: {type: string}, balance: {type: integer, format: int64}}}
+                  checked: {type: integer, format: int64, description: How many tags this page looked at.}
+                  head: {$ref: "#/components/schemas/Position"}
+                  resumeAfter: {type: string, description: Absent on the last page.}
         default: {$ref: "#/components/responses/Failure"}
   /v1/status:
     get:
@@ -245,12 +341,18 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
-    IdempotencyKey: {name: Idempotency-Key, in: header, description: The same as `key` in the body., schema: {$ref: "#/components/schemas/Name"}}
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: Makes the request safe to send again. It is the same as a `key` in the body., schema: {$ref: "#/components/schemas/Name"}}
   responses:
+    RuleChanged:
+      description: The change holds for every append after this position.
+      content: {application/json: {schema: {type: object, properties: {position: {$ref: "#/components/schemas/Position"}}}}}
+    RuleChangeUnknown:
+      description: It may or may not take effect. Send the same request with the returned key as its Idempotency-Key.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
     Failure:
       description: >
         400, 413 or 422 if the request is invalid; 503 with Retry-After if it was refused;
-        409 if an operator's request was declined.
+        409 if an operator's request was rejected.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
   schemas:
     Position: {type: integer, format: int64, minimum: 0, description: "Events are numbered from 1. `after` and `before` are exclusive."}
@@ -297,6 +399,43 @@ components:
           query: {$ref: "#/components/schemas/Query"}
           after: {$ref: "#/components/schemas/Position"}
           tolerate: {type: integer, format: int64, minimum: 0, default: 0}
+    Limit:
+      description: >
+        Keeps a balance between 0 and `atMost`: the events that match `taken`, less those that match `returned`, over all
+        history and this append. An absent or empty `returned` matches nothing.
+      type: object
+      additionalProperties: false
+      required: [taken, atMost]
+      properties:
+        taken: {$ref: "#/components/schemas/Query"}
+        returned: {$ref: "#/components/schemas/Query"}
+        atMost: {type: integer, format: int64, minimum: 0}
+    RuleName: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]*$"}
+    Rule:
+      description: A limit that the store applies to every append. Each tag that it covers has a balance of its own.
+      type: object
+      additionalProperties: false
+      required: [taken, atMost]
+      oneOf: [{required: [tag]}, {required: [tagPrefix]}]
+      properties:
+        name: {$ref: "#/components/schemas/RuleName"}
+        tag: {$ref: "#/components/schemas/Name"}
+        tagPrefix: {$ref: "#/components/schemas/Name"}
+        taken: {type: array, minItems: 1, description: Event types., items: {$ref: "#/components/schemas/Name"}}
+        returned: {type: array, description: Event types., items: {$ref: "#/components/schemas/Name"}}
+        atMost: {type: integer, format: int64, minimum: 0}
+    Declined:
+      description: Has one of `limit`, `rule` and `abandoned`.
+      type: object
+      properties:
+        limit: {type: integer, description: Counted from 0.}
+        rule: {$ref: "#/components/schemas/RuleName"}
+        abandoned: {type: boolean}
+        tag: {type: string, description: "For a limit, the first tag that every item of `taken` has, or empty."}
+        balance: {type: integer, format: int64, description: "At `position`, without the declined events."}
+        atMost: {type: integer, format: int64}
+        position: {$ref: "#/components/schemas/Position"}
+        duplicate: {type: boolean, description: "The key was closed before, for this reason."}
     Append:
       type: object
       additionalProperties: false
@@ -304,6 +443,7 @@ components:
       properties:
         events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Event"}}
         condition: {$ref: "#/components/schemas/Condition"}
+        limits: {type: array, items: {$ref: "#/components/schemas/Limit"}}
         key: {$ref: "#/components/schemas/Name"}
         wantsMissed: {type: boolean, description: Whether a conflict should carry the events that caused it.}
     Committed:
@@ -338,10 +478,10 @@ components:
         count: {type: integer, format: int64}
         head: {$ref: "#/components/schemas/Position"}
     Failure:
-      type: object
+      allOf: [{$ref: "#/components/schemas/Declined"}]
       required: [error, message]
       properties:
-        error: {enum: [conflict, refused, unknown, invalid, declined, not_found, method_not_allowed]}
+        error: {enum: [conflict, declined, refused, unknown, invalid, rejected, not_found, method_not_allowed]}
         message: {type: string}
         clause: {type: integer, description: "conflict: the broken clause, counted from 0."}
         position: {$ref: "#/components/schemas/Position"}
@@ -351,6 +491,10 @@ components:
         key: {type: string, description: "unknown: the key to send again."}
         kind: {enum: [malformed, too_large, key_reused, beyond_head, other_history, unauthenticated, forbidden]}
         field: {type: string, description: "invalid: the field to fix."}
+        earlier:
+          description: "key_reused, for a lone append: where the key's own events are."
+          type: object
+          properties: {first: {$ref: "#/components/schemas/Position"}, last: {$ref: "#/components/schemas/Position"}}
     Status:
       type: object
       required: [node, role, ready, head]

@@ -4,8 +4,9 @@ import { call, onSignIn, repeat } from "./api.js";
 import { Chart } from "./chart.js";
 import { byId } from "./dom.js";
 import { search, startEvents } from "./events.js";
-import { showHealth, showOverview } from "./overview.js";
+import { leaderOf, showHealth, showOverview } from "./overview.js";
 import { ratesBetween } from "./rates.js";
+import { RULES_SHOWN, showRules } from "./rules.js";
 
 const charts = [
   new Chart(byId("appends"), [
@@ -17,11 +18,13 @@ const charts = [
   ]),
   new Chart(byId("conflicts"), [
     { label: "conflicts", tone: "warn", value: rates => rates.appends.conflict },
+    { label: "declined", tone: "blue", value: rates => rates.appends.declined },
     { label: "refused or unknown", tone: "bad", value: rates => rates.appends.refused + rates.appends.unknown },
   ]),
 ];
 
 let previous = null;
+let rules = [];
 
 async function survey() {
   // The nodes count when they are asked. The answer may then wait for a silent one.
@@ -33,9 +36,18 @@ async function survey() {
   const rates = now && previous ? ratesBetween(previous, now) : null;
   previous = now;
   charts.forEach(chart => chart.add(millis, rates));
-  if (now) showOverview(now.nodes, rates);
+  if (!now) return;
+  showOverview(now.nodes, rates);
+  showRules(rules, leaderOf(now.nodes)?.details.rules, rates);
+}
+
+/** Only a node that is ready can list them. */
+async function listRules() {
+  if (!previous?.nodes[0].ready) return;
+  rules = await call(`v1/rules?consistency=any&limit=${RULES_SHOWN}`).then(list => list.rules, () => rules);
 }
 
 onSignIn(search);
 startEvents();
 repeat(1000, survey);
+repeat(1000, listRules);

@@ -5,8 +5,10 @@ import { byId, cell, chip, element, figure, numberCell, whole } from "./dom.js";
 const HOTTEST_SHOWN = 4;
 const ROLE_TONES = { leader: "accent", follower: "blue", candidate: "warn", replica: "quiet" };
 
+export const leaderOf = nodes => nodes.filter(node => node.role === "leader").sort((a, b) => b.term - a.term)[0];
+
 export function showOverview(nodes, rates) {
-  const leader = nodes.filter(node => node.role === "leader").sort((a, b) => b.term - a.term)[0];
+  const leader = leaderOf(nodes);
   const head = Math.max(...nodes.map(node => node.head));
   const silent = nodes[0].members.filter(member => member.voter && !nodes.some(node => node.node === member.id));
   const troubled = silent.length + nodes.filter(node => !node.ready || node.waitingFor).length;
@@ -75,8 +77,8 @@ function stateCell({ ready, waitingFor, details: { indexHead, healing, warnings 
   return cell(element("span", { class: "good" }, "ready"), element("small", {}, `${whole(healing.scrubbedBytes / 2 ** 20)} MiB checked`));
 }
 
-function repairs({ node, details: { healing, indexRebuilds } }) {
-  const lines = healing.reports.slice(-2);
+function repairs({ node, details: { healing, indexRebuilds, warnings = [] } }) {
+  const lines = [...warnings, ...healing.reports.slice(-2)];
   if (healing.repairedEntries) lines.push(`Entries repaired since it started: ${whole(healing.repairedEntries)}.`);
   if (indexRebuilds) lines.push(`Rebuilds of its index: ${indexRebuilds}.`);
   return lines.map(line => element("li", {}, element("b", {}, node), " ", line));

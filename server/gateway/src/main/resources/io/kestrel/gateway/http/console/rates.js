@@ -1,11 +1,11 @@
 // Turns the counters in two surveys of the cluster into rates and percentiles.
 
 export function ratesBetween(before, now) {
-  const rates = { appends: {}, reads: 0, readsAt: new Map() };
+  const rates = { appends: {}, reads: 0, readsAt: new Map(), declinedBy: new Map() };
   const seconds = (now.millis - before.millis) / 1000;
   let waits = [];
-  for (const { node, details: { traffic } } of now.nodes) {
-    const earlier = before.nodes.find(other => other.node === node)?.details.traffic;
+  for (const { node, details: { traffic, rules } } of now.nodes) {
+    const { traffic: earlier, rules: earlierRules } = before.nodes.find(other => other.node === node)?.details ?? {};
     if (!earlier) continue;
     // A node that has restarted counts from zero again.
     const growth = pick => Math.max(0, pick(traffic) - pick(earlier));
@@ -14,6 +14,10 @@ export function ratesBetween(before, now) {
     }
     rates.readsAt.set(node, growth(t => t.reads.answered) / seconds);
     rates.reads += rates.readsAt.get(node);
+    for (const { name, declined } of rules?.active ?? []) {
+      const declinedBefore = earlierRules?.active?.find(rule => rule.name === name)?.declined ?? declined;
+      rates.declinedBy.set(name, (rates.declinedBy.get(name) ?? 0) + Math.max(0, declined - declinedBefore) / seconds);
+    }
     waits = traffic.appendWaits.counts.map((_, i) => (waits[i] ?? 0) + growth(t => t.appendWaits.counts[i]));
   }
   const bounds = now.nodes[0].details.traffic.appendWaits.boundsMicros;

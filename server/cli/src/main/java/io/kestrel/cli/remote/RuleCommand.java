@@ -1,0 +1,171 @@
+package io.kestrel.cli.remote;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.cli.common.Progress;
+import io.kestrel.cli.common.Table;
+import io.kestrel.client.Admin;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleViolations;
+import io.kestrel.model.UnavailableException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "rule",
+        synopsisSubcommandLabel = "COMMAND",
+        description = {
+            "List, set, remove and check the limits that the store applies to every append.",
+            "A rule keeps the balance of each tag that it covers between 0 and --at-most: the tag's events of a --taken type, less those of a --returned type, over all history."
+        },
+        footer = """
+
+        Examples:
+          kestrel rule set six-a-fan --tag-prefix fan: --at-most 6 \\
+            --taken SeatHeld,SeatSold --returned SeatReleased,SeatRefunded
+          kestrel rule set early --tag code:EARLY --taken SeatSold --at-most 10000
+          kestrel rule check six-a-fan
+          kestrel rule remove early""")
+public final class RuleCommand {
+    @Command(description = "Show the rules in force.")
+    void list(@Mixin ConnectOptions connection, @Mixin Output output) {
+        connection.read(client -> {
+            List<Rule> rules = client.admin().rules();
+            var table = new Table("NAME", "COVERS", "AT MOST", "TAKEN", "RETURNED");
+            for (Rule rule : rules) {
+                table.add(
+                        rule.name(),
+                        rule.tag() + (rule.isPrefix() ? "*" : ""),
+                        rule.atMost(),
+                        String.join(",", rule.taken()),
+                        String.join(",", rule.returned()));
+            }
+            output.results(
+                    () -> rules.isEmpty() ? "There are no rules." : table.toString(),
+                    () -> rules.stream().map(RuleCommand::toJson));
+        });
+    }
+
+    @Command(
+            sortOptions = false,
+            description =
+                    "Set a rule, in place of any of the same name. It holds at once, and counts all earlier events.")
+    void set(
+            @Parameters(paramLabel = "NAME", description = "Letters, digits and . _ : -") String name,
+            @Mixin RuleOptions options,
+            @Mixin ConnectOptions connection,
+            @Mixin Output output) {
+        Rule rule = options.toRule(name);
+        try (KestrelClient client = connection.open()) {
+            Position position = settle(() -> client.admin().setRule(rule));
+            output.result(
+                    () -> "%s holds for every append after position %s.".formatted(name, position),
+                    () -> toJson(rule).put("position", position.value()));
+            if (position.value() > 0)
+                output.note("'kestrel rule check " + name + "' shows whether earlier events break it.");
+        }
+    }
+
+    @Command(description = "Remove a rule. Keys that it has declined stay closed.")
+    void remove(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectOptions connection, @Mixin Output output) {
+        try (KestrelClient client = connection.open()) {
+            boolean existed =
+                    client.admin().rules().stream().anyMatch(rule -> rule.name().equals(name));
+            Position position = settle(() -> client.admin().removeRule(name));
+            output.result(
+                    () -> existed
+                            ? "%s is removed, as of position %s.".formatted(name, position)
+                            : "There was no rule named " + name + ".",
+                    () -> json().put("name", name).put("existed", existed).put("position", position.value()));
+        }
+    }
+
+    @Command(
+            sortOptions = false,
+            description = {
+                "List the tags whose balance is above a rule's limit, or below zero.",
+                "It checks the named rule, or else all. To try a rule before you set it, give the options of 'set'."
+            },
+            footer = "%nExit codes:%n  0 no balance is out of range, 1 some are, 2 invalid, 4 unavailable")
+    int check(
+            @Parameters(arity = "0..1", paramLabel = "NAME") @Nullable String name,
+            @Mixin RuleOptions options,
+            @Mixin ConnectOptions connection,
+            @Mixin Output output) {
+        try (KestrelClient client = connection.open()) {
+            Admin admin = client.admin();
+            List<Rule> rules = options.isGiven()
+                    ? List.of(options.toRule(Objects.requireNonNullElse(name, "unnamed")))
+                    : admin.rules().stream()
+                            .filter(rule -> name == null || rule.name().equals(name))
+                            .toList();
+            if (rules.isEmpty() && name != null)
+                throw CommandFailure.invalid("There is no rule named " + name + ". See 'kestrel rule list'.");
+            var checked = new AtomicLong();
+            var broken = new AtomicLong();
+            Progress.during(
+                    () -> rules.forEach(rule -> checkEveryPage(admin, rule, checked, broken, output)),
+                    output,
+                    () -> "checked %,d tags".formatted(checked.get()));
+            output.note("Rules: %,d. Tags checked: %,d. Out of range: %,d."
+                    .formatted(rules.size(), checked.get(), broken.get()));
+            return broken.get() == 0 ? ExitCode.OK : ExitCode.FAILED;
+        }
+    }
+
+    private static void checkEveryPage(Admin admin, Rule rule, AtomicLong checked, AtomicLong broken, Output output) {
+        String after = "";
+        do {
+            RuleViolations page = admin.checkRule(rule, after);
+            for (RuleViolations.Violation found : page.violations()) {
+                output.result(
+                        () -> "%s: %s has %d, which is %s"
+                                .formatted(
+                                        rule.name(),
+                                        EventFormat.printable(found.tag()),
+                                        found.balance(),
+                                        found.balance() < 0 ? "below 0" : "above " + rule.atMost()),
+                        () -> json().put("rule", rule.name())
+                                .put("tag", found.tag())
+                                .put("balance", found.balance())
+                                .put("atMost", rule.atMost())
+                                .put("head", page.head().value()));
+            }
+            checked.addAndGet(page.checked());
+            broken.addAndGet(page.violations().size());
+            after = page.resumeAfter();
+        } while (!after.isEmpty() && !output.isClosed());
+    }
+
+    private static Position settle(Supplier<Position> change) {
+        try {
+            return change.get();
+        } catch (UnavailableException e) {
+            throw new CommandFailure(
+                    ExitCode.UNKNOWN,
+                    "The change may or may not take effect: " + e.getMessage() + "\nRun the same command again.");
+        }
+    }
+
+    private static ObjectNode toJson(Rule rule) {
+        ObjectNode json = json().put("name", rule.name()).put(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag());
+        rule.taken().forEach(json.putArray("taken")::add);
+        rule.returned().forEach(json.putArray("returned")::add);
+        return json.put("atMost", rule.atMost());
+    }
+
+    private static ObjectNode json() {
+        return JsonNodeFactory.instance.objectNode();
+    }
+}

@@ -1,0 +1,116 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.call.Call;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Causes;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Keys;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.Administration;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Lists, sets, removes and checks rules. Whoever may read may list them, since a Declined names them anyway. */
+record RuleRoutes(Administration admin) {
+    private static final String ONE_RULE = "/v1/rules/" + Route.NAME;
+
+    List<Route> all() {
+        return List.of(
+                Route.get("/v1/rules", RuleRoutes::list, "after", "limit", "consistency", "atLeast"),
+                Route.get(ONE_RULE, RuleRoutes::show, "consistency", "atLeast"),
+                Route.of(HttpMethod.PUT, ONE_RULE, this::set),
+                Route.of(
+                        HttpMethod.DELETE,
+                        ONE_RULE,
+                        (request, call, response) -> change(null, request, call, response)),
+                Route.post("/v1/admin/check-rule", this::check).taking("after"));
+    }
+
+    private static void list(Request request, Call call, Response response) {
+        long limit =
+                request.parameter("limit") instanceof String text ? Request.wholeNumber("limit", text) : Long.MAX_VALUE;
+        RuleList first = firstPage(Objects.requireNonNullElse(request.parameter("after"), ""), request, call);
+        var truncated = new AtomicBoolean();
+        response.json(out -> out.object(() -> out.name("rules")
+                .array(() -> truncated.set(writeAll(first, limit, call, out)))
+                .field("truncated", truncated.get())
+                .field("head", first.head())));
+    }
+
+    /** Returns whether the limit cut the list short. */
+    private static boolean writeAll(RuleList first, long limit, Call call, JsonOut out) {
+        long left = limit;
+        RuleList page = first;
+        while (true) {
+            for (Rule rule : page.rules()) {
+                if (left-- == 0) return true;
+                RuleJson.write(rule, out);
+            }
+            if (!page.truncated()) return false;
+            page = call.rules(page.rules().getLast().name(), Consistency.atLeast(page.head()));
+        }
+    }
+
+    private static void show(Request request, Call call, Response response) {
+        String name = request.lastSegment();
+        Limits.validateRuleName(name);
+        List<Rule> next = firstPage(justBefore(name), request, call).rules();
+        if (!next.isEmpty() && next.getFirst().name().equals(name))
+            response.json(out -> RuleJson.write(next.getFirst(), out));
+        else
+            HttpAnswers.sendError(
+                    response, HttpResponseStatus.NOT_FOUND, "not_found", "there is no rule named " + name);
+    }
+
+    /** No name lies between this and {@code name}, as a tilde sorts after all that a name may hold. */
+    private static String justBefore(String name) {
+        int last = name.length() - 1;
+        return name.substring(0, last) + (char) (name.charAt(last) - 1) + '~';
+    }
+
+    private static RuleList firstPage(String afterName, Request request, Call call) {
+        return Reach.of(request).satisfy(wanted -> call.rules(afterName, wanted), RuleList::head);
+    }
+
+    private void set(Request request, Call call, Response response) {
+        change(request.json(in -> RuleJson.read(in, request.lastSegment())), request, call, response);
+    }
+
+    private void change(@Nullable Rule rule, Request request, Call call, Response response) {
+        String key = Objects.requireNonNullElseGet(request.idempotencyKey(), Keys::next);
+        Position position;
+        try {
+            position = call.changeRule(admin, new RuleChange(request.lastSegment(), rule, key));
+        } catch (RuntimeException e) {
+            if (!(Causes.unwrap(e) instanceof UnavailableException unsettled)) throw e;
+            // It may have reached the log, so a 503 would promise too much.
+            HttpAnswers.send(response, new AppendResult.Unknown(String.valueOf(unsettled.getMessage())), key);
+            return;
+        }
+        response.json(out -> out.object(() -> out.field("position", position)));
+    }
+
+    private void check(Request request, Call call, Response response) {
+        Rule rule = request.json(in -> RuleJson.read(in, null));
+        RuleViolations page = call.checkRule(admin, rule, Objects.requireNonNullElse(request.parameter("after"), ""));
+        response.json(out -> out.object(() -> {
+            out.name("violations")
+                    .array(() -> page.violations()
+                            .forEach(found -> out.object(
+                                    () -> out.field("tag", found.tag()).field("balance", found.balance()))))
+                    .field("checked", page.checked())
+                    .field("head", page.head());
+            if (!page.resumeAfter().isEmpty()) out.field("resumeAfter", page.resumeAfter());
+        }));
+    }
+}

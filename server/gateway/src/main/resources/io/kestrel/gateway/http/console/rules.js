@@ -1,0 +1,35 @@
+// The rules: first those that the leader has applied lately, with their fullest tags, and then others by name.
+
+import { byId, cell, chip, element, figure, numberCell, whole } from "./dom.js";
+
+export const RULES_SHOWN = 8;
+const TAGS_SHOWN = 3;
+
+/** `listed` are the first few rules by name, and `activity` is from the leader's status. */
+export function showRules(listed, activity, rates) {
+  const active = activity?.active ?? [];
+  const rows = [...active, ...listed.filter(rule => !active.some(other => other.name === rule.name))].slice(0, RULES_SHOWN);
+  const count = Math.max(activity?.count ?? 0, rows.length);
+  byId("rules-card").hidden = count === 0;
+  byId("rules").replaceChildren(...rows.map(rule =>
+    row({ ...listed.find(other => other.name === rule.name), ...rule }, rates?.declinedBy.get(rule.name))));
+  byId("more-rules").textContent = count > rows.length ? `${whole(count - rows.length)} more; 'kestrel rule list' shows them all.` : "";
+}
+
+function row({ name, tag, tagPrefix, taken, returned, atMost, declined, hotTags = [] }, declinedPerSecond) {
+  const counted = taken ? [...taken.map(type => `+${type}`), ...returned.map(type => `−${type}`)].join(" ") : "";
+  return element("tr", {},
+    cell(element("b", {}, name)),
+    element("td", { class: "covers" }, tag ?? (tagPrefix ? `${tagPrefix}*` : ""), element("small", {}, counted)),
+    numberCell(atMost ?? hotTags[0]?.atMost),
+    element("td", { class: "number" }, figure(declinedPerSecond ?? 0)),
+    numberCell(declined ?? 0),
+    cell(...hotTags.slice(0, TAGS_SHOWN).map(gauge)));
+}
+
+function gauge({ tag, balance, atMost }) {
+  return element("span", { class: balance >= atMost ? "gauge full-up" : "gauge" },
+    chip("tag", tag),
+    element("progress", { max: Math.max(1, atMost), value: atMost ? Math.max(0, balance) : 1 }),
+    whole(balance));
+}
