@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.model.BatchPage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
@@ -148,15 +149,15 @@ public final class Admin {
         return StatusWire.fromWire(found);
     }
 
-    /** For backups: committed batches from the node at the client's first address, beginning with the one that holds {@code position}. */
-    public List<byte[]> batches(UUID history, Position position) {
+    /** For backups: committed batches from the node at the client's first address, after the one with this end and time. */
+    public BatchPage batchesAfter(UUID history, Position position, long timestampMillis, boolean fresh) {
         var request = AdminWire.BatchesRequest.newBuilder()
                 .setHistory(history.toString())
-                .setPosition(position.value())
+                .setAfterPosition(position.value()).setAfterTimestampMillis(timestampMillis).setFresh(fresh)
                 .build();
         AdminWire.BatchPage page = Loop.await(
                 onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
-        return page.getBatchesList().stream().map(ByteString::toByteArray).toList();
+        return new BatchPage(page.getBatchesList().stream().map(ByteString::toByteArray).toList(), page.getHeadHash());
     }
 
     CompletableFuture<NodeStatus> status() {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import io.kestrel.model.BatchPage;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -237,8 +238,8 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public List<byte[]> batches(Position position) {
-        return List.of();
+    public BatchPage batchesAfter(Position position, long timestampMillis) {
+        return new BatchPage(List.of(), "");
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.kestrel.index;
 
+import io.kestrel.index.api.KeyState;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.log.batch.Batch;
@@ -26,6 +28,10 @@ final class BatchCheck implements Batch.Visitor {
         for (var key : expected.keys.entrySet()) {
             if (!key.getValue().equals(view.lookUp(key.getKey())))
                 return "the key of position " + key.getValue().first();
+        }
+        for (ControlRecord record : batch.controlRecords()) {
+            if (record instanceof ControlRecord.KeyClosed closed && !new KeyState.Closed(closed.answer()).equals(view.lookUp(closed.key())))
+                return "a closed key";
         }
         long after = batch.firstPosition() - 1;
         for (var match : expected.matches.entrySet()) {

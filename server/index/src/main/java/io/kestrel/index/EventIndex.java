@@ -1,5 +1,6 @@
 package io.kestrel.index;
 
+import io.kestrel.index.api.IndexHead;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.DamagedIndexException;
@@ -48,25 +49,26 @@ public final class EventIndex implements AutoCloseable {
         this.database = database;
         this.files = new IndexFiles(database, options, origin.position());
         this.originPosition = origin.position();
-        IndexCheckpoint checkpoint = Objects.requireNonNullElse(files.checkpoint(), new IndexCheckpoint(origin, 0));
+        IndexCheckpoint stored = files.checkpoint();
+IndexCheckpoint checkpoint = Objects.requireNonNullElse(stored, new IndexCheckpoint(origin, 0, 0));
         this.typeCodes = files.typeCodes(checkpoint.typeCodesAssigned());
-        RecentKeyFilter horizon = files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
-        this.memory = new MemtableList(options, checkpoint.head(), typeCodes, horizon, database::requireSound);
+        RecentKeyFilter horizon = stored == null ? RecentKeyFilter.NO_FILES : files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
+        var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules());
+this.memory = new MemtableList(options, flushed, typeCodes, horizon, database::requireSound);
         this.flusher = new Flusher(
                 database,
                 files,
                 memory,
                 new MemtableWriter(database, files, typeCodes, options),
                 options,
-                logDurableThrough,
-                originPosition);
+                logDurableThrough, origin);
     }
 
     /**
      * Opens the index in a folder, or makes an empty one.
      *
      * @param logDurableThrough the position through which the local log is committed and synced. The files never go
-     *     beyond it, so after a crash they are never ahead of the log.
+     *     beyond it, so after a crash they hold no event that the log lacks.
      * @throws DamagedIndexException if the folder is damaged or has another format
      */
     public static EventIndex open(Path folder, IndexOptions options, LongSupplier logDurableThrough) {
@@ -142,7 +144,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** The index as of its present head. */
     public IndexView view() {
-        return new LayeredView(memory.head().position(), originPosition, memory, files, typeCodes);
+        return new LayeredView(memory.end(), originPosition, memory, files, typeCodes);
     }
 
     /** The position through which the files reach: what a restart would not have to replay. */

@@ -28,7 +28,7 @@ class ValueFuzzTest {
         for (int step = 1; step < 10; step++) block.add(40L * step).add(step % 3);
 
         fuzz(block.take(), value -> PostingBlock.decode(value, false));
-        fuzz(new IndexCheckpoint(new ChainHead(7, new ChainHash(1, -2), 3), 4).encode(), IndexCheckpoint::decode);
+        fuzz(new IndexCheckpoint(new ChainHead(7, new ChainHash(1, -2), 3), 4, 5).encode(), IndexCheckpoint::decode);
         fuzz(new TailCompactionMark(7, new byte[] {1, 2}).encode(), TailCompactionMark::decode);
     }
 

@@ -186,9 +186,9 @@ public final class SegmentLog implements AutoCloseable {
         return Objects.requireNonNull(reader.recordHolding(position).batch());
     }
 
-    /** Starts with the batch that holds {@code position}. */
-    public BatchCursor batchesFrom(long position) {
-        return new BatchCursor(catalog, reader, position);
+    /** Starts with the first batch that ends beyond {@code head}. If that is a head of this log, the batch follows it. */
+    public BatchCursor batchesAfter(ChainHead head) {
+        return new BatchCursor(catalog, reader, head);
     }
 
     public LogRepair repair() {

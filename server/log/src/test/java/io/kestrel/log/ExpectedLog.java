@@ -107,7 +107,7 @@ final class ExpectedLog {
     void assertHeldBy(SegmentLog log) {
         assertThat(unreadableIn(log)).as("reads that met damage").isZero();
         List<StoredEvent> walked = new ArrayList<>();
-        BatchCursor cursor = log.batchesFrom(origin.position() + 1);
+        BatchCursor cursor = log.batchesAfter(origin);
         for (Batch batch = cursor.next(); batch != null; batch = cursor.next()) {
             for (long p = batch.firstPosition(); p <= batch.lastPosition(); p++) walked.add(batch.event(p));
         }

@@ -42,7 +42,7 @@ class ReadingInOrderTest {
     void readersAtDifferentPlacesEachGetTheirOwnEntries() {
         try (var log = SegmentLog.open(directory, OPTIONS)) {
             List<LogEntry> written = grow(log, 1);
-            BatchCursor cursor = log.batchesFrom(1);
+            BatchCursor cursor = log.batchesAfter(ChainHead.EMPTY);
             for (int i = 0; i < ENTRIES; i++) {
                 int other = (i + 50) % ENTRIES;
                 assertThat(cursor.next())

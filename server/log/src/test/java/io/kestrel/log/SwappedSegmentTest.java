@@ -186,7 +186,7 @@ class SwappedSegmentTest {
 
         /** Every read must be right or refused. */
         private long refusedReads(SegmentLog log, boolean asRaftToo) {
-            BatchCursor cursor = log.batchesFrom(1);
+            BatchCursor cursor = log.batchesAfter(ChainHead.EMPTY);
             long refused = 0;
             for (int i = 0; i < ENTRIES && refused == 0; i++)
                 refused += refused(

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.model.BatchPage;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -62,8 +63,8 @@ record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implement
     }
 
     @Override
-    public List<byte[]> batches(Position position) {
-        return LogExport.from(assembly.get().state(), position.value());
+    public BatchPage batchesAfter(Position position, long timestampMillis) {
+        return LogExport.after(assembly.get().state(), position.value(), timestampMillis);
     }
 
     @Override

@@ -113,13 +113,17 @@ public final class BackupCommand implements Runnable {
                                     + "If the cluster has lost data, keep this folder and choose another for new backups.")
                             .formatted(had, target));
         }
-        if (had > 0) writer.requireEndsWith(source.from(had).getFirst());
         job.begin("copying", target);
-        while (writer.head().position() < target) {
-            for (Batch batch : source.from(writer.head().position() + 1)) {
+        // Closed keys and rule changes may follow the last event, so it goes on to the next event or to a fresh head.
+        for (boolean complete = false; !complete && writer.head().position() <= target; ) {
+            boolean hasEvents = writer.head().position() == target;
+            BatchSource.Page page = source.after(writer.head(), !hasEvents, hasEvents && !any);
+            if (page.batches().isEmpty()) writer.requireEndsWith(page.headHash());
+            for (Batch batch : page.batches()) {
                 writer.add(batch);
                 job.passed(batch);
             }
+            complete = hasEvents && writer.head().hash().toString().equals(page.headHash());
         }
         writer.finish();
     }

@@ -1,5 +1,7 @@
 package io.kestrel.cli.backup;
 
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.BatchPage;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.remote.ConnectOptions;
@@ -33,26 +35,32 @@ final class BatchSource implements AutoCloseable {
         this.patience = patience;
     }
 
-    /** At least one batch, beginning with the one that holds {@code position}. */
-    List<Batch> from(long position) {
+    record Page(List<Batch> batches, String headHash) {}
+
+    /** The batches that follow {@code head}. There are none if it is the node's head too, which will not do if more {@code mustFollow}. */
+    Page after(ChainHead head, boolean mustFollow, boolean fresh) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         for (int tries = 1; ; tries++) {
             NodeHandle node = nodes.get(current);
             try {
-                return node.admin(ATTEMPT).batches(history, Position.of(position)).stream()
-                        .map(Batch::parse)
-                        .toList();
+                BatchPage page = node.admin(ATTEMPT).batchesAfter(history, Position.of(head.position()), head.timestampMillis(), fresh);
+if (mustFollow && page.batches().isEmpty()) throw new UnavailableException("it has not come so far", BETWEEN_TRIES);
+return new Page(page.batches().stream().map(Batch::parse).toList(), page.headHash());
             } catch (UnavailableException | MalformedBatchException e) {
                 if (tries >= nodes.size() && System.nanoTime() - deadlineNanos > 0) {
                     throw new CommandFailure(
                             ExitCode.UNAVAILABLE,
                             "No node gives position %d; %s says: %s. Run the same command again, and it carries on from what it has saved."
-                                    .formatted(position, node.address(), e.getMessage()));
+                                    .formatted(head.position() + 1, node.address(), e.getMessage()));
                 }
             }
-            current = (current + 1) % nodes.size();
-            LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+            moveOn();
         }
+    }
+
+    private void moveOn() {
+        current = (current + 1) % nodes.size();
+        LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
     }
 
     @Override

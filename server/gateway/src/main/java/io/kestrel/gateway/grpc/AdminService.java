@@ -1,5 +1,8 @@
 package io.kestrel.gateway.grpc;
 
+import io.kestrel.gateway.call.Call;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.BatchPage;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.call.AdminRejectedException;
@@ -40,7 +43,7 @@ final class AdminService {
                 .unary(
                         AdminGrpc.getVerifyMethod(),
                         (_, _) -> StatusWire.toWire(AdminRejectedException.await(admin.verify())))
-                .unary(AdminGrpc.getBatchesMethod(), (request, _) -> batches(admission, admin, request))
+                .unary(AdminGrpc.getBatchesMethod(), (request, call) -> batches(admission, admin, request, call))
                 .unary(
                         AdminGrpc.getChangeRuleMethod(),
                         (request, call) -> AdminWire.RuleChanged.newBuilder()
@@ -55,10 +58,13 @@ final class AdminService {
     }
 
     private static AdminWire.BatchPage batches(
-            AdmissionControl admission, Administration admin, AdminWire.BatchesRequest request) {
+            AdmissionControl admission, Administration admin, AdminWire.BatchesRequest request, Call call) {
+FromWire.requireKnownFields(request);
         admission.requireHistory(FromWire.uuid("history", request.getHistory()));
-        var page = AdminWire.BatchPage.newBuilder();
-        for (byte[] batch : admin.batches(Position.of(Math.max(0, request.getPosition()))))
+        if (request.getFresh()) call.snapshot(Consistency.FRESH);
+        BatchPage found = admin.batchesAfter(FromWire.position("after_position", request.getAfterPosition()), request.getAfterTimestampMillis());
+        var page = AdminWire.BatchPage.newBuilder().setHeadHash(found.headHash());
+        for (byte[] batch : found.batches())
             page.addBatches(UnsafeByteOperations.unsafeWrap(batch));
         return page.build();
     }

@@ -1,5 +1,6 @@
 package io.kestrel.index.api;
 
+import java.util.List;
 import io.kestrel.model.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +15,30 @@ import org.jspecify.annotations.Nullable;
 public interface IndexView {
     long head();
 
+    /** The same head, with its place in the hash chain and the rules that are in force there. */
+    IndexHead end();
+
     /** How many events in the range match. An event that matches several items counts once. */
     long count(Query query, long after, long through);
 
     /** The positions of the first {@code limit} matches in the range; of the last, newest first, if backwards. */
     long[] find(Query query, long after, long through, boolean backwards, int limit);
 
-    /** Where the append with this idempotency key landed, if that is at or before {@link #head()}. */
+    /** The events with this tag and a type in {@code taken}, less those with one in {@code returned}. It walks none of them. */
+    long balance(String tag, List<String> taken, List<String> returned);
+
+    /** The first {@code limit} tags with this prefix that come after {@code after}. Some may have no event through the head. */
+    List<String> tags(String prefix, String after, int limit);
+
+    /**
+     * Where the append with this idempotency key landed, if that is at or before {@link #head()}, or why the key is closed.
+     * It may know of a key that was closed a moment after this view was taken.
+     */
     @Nullable
-    KeyRange lookUp(String key);
+    KeyState lookUp(String key);
+
+    /** The same view, for a thread that must not block: where it would read a file, it throws {@link OutOfTimeException}. */
+    IndexView withoutFileReads();
 
     /** Questions with {@code after} at or beyond this read no file. It moves on with time, so it is a hint for speed. */
     long memoryStart();

@@ -1,6 +1,6 @@
 package io.kestrel.index.api;
 
-/** A question was still walking postings when its {@code TimeLimit} ran out. */
+/** A question was still walking postings when its {@code TimeLimit} ran out, or had to read a file that it may not. */
 public final class OutOfTimeException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -1,5 +1,6 @@
 package io.kestrel.index.encoding;
 
+import java.util.function.Consumer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -107,6 +108,18 @@ public final class NameTable {
     public byte[] name(int number) {
         int[] limits = bounds;
         return Arrays.copyOfRange(bytes, limits[number], limits[number + 1]);
+    }
+
+    /** It goes by the slots, since only they tell a reader that a name has been written. */
+    public void forEachWithPrefix(byte[] prefix, Consumer<byte[]> action) {
+        long[] table = slots;
+        for (int at = 0; at < table.length; at++) {
+            int number = (int) (long) SLOT.getAcquire(table, at) - 1;
+            if (number == ABSENT) continue;
+            int[] limits = bounds;
+            int end = Math.min(limits[number] + prefix.length, limits[number + 1]);
+            if (Arrays.equals(bytes, limits[number], end, prefix, 0, prefix.length)) action.accept(name(number));
+        }
     }
 
     /** The names' numbers in the order of their bytes. Only once the writer has finished. */

@@ -1,5 +1,7 @@
 package io.kestrel.index.encoding;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 /**
  * Gives the log's first 1,023 event types a small number each, for good. Every posting carries its event's code, so
  * "these types on this tag" is answered from the tag's list alone. Later types share {@link #UNCODED}, which keeps this
@@ -11,6 +13,9 @@ public final class TypeCodes {
     public static final int UNCODED = 0;
 
     private final NameTable types = new NameTable(0, 0);
+    /** Spares each question spelling and hashing its types. */
+    private final Map<String, Integer> asked = new ConcurrentHashMap<>();
+
     private volatile boolean full;
 
     /** For the writer: the type's code, given now if there is one left. */
@@ -21,8 +26,11 @@ public final class TypeCodes {
         return code;
     }
 
-    public int codeOf(Name type) {
-        return types.find(type) + 1;
+    public int codeOf(String type) {
+        if (asked.get(type) instanceof Integer code) return code;
+        int code = types.find(Name.type(type)) + 1;
+        if (code != UNCODED) asked.put(type, code);
+        return code;
     }
 
     /** Until this is true, a type with no code has no events. */

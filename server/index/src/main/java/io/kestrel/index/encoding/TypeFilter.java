@@ -6,6 +6,8 @@ import java.util.Arrays;
 public final class TypeFilter {
     public static final TypeFilter ANY = new TypeFilter(true, new int[0]);
 
+    public static final TypeFilter NONE = new TypeFilter(false, new int[0]);
+
     private final boolean acceptsAll;
     private final int[] codes;
 

@@ -1,5 +1,9 @@
 package io.kestrel.index.files;
 
+import io.kestrel.model.RuleSet;
+import io.kestrel.index.encoding.ControlValues;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.KeyRange;
@@ -37,7 +41,9 @@ public final class IndexFiles {
     private static final byte[] ABSENT = {};
 
     private final IndexStore database;
-    private final LongAdder reads = new LongAdder();
+    private final LongAdder reads;
+    /** Null if this is that one. */
+    private final @Nullable IndexFiles cachesOnly;
 
     /** Lets the questions of one read, and a crowd on one tag, share a look-up. Entries are immutable, so races are harmless. */
     private final @Nullable Tail[] recentTails;
@@ -55,6 +61,27 @@ public final class IndexFiles {
         this.tailCache = new TailCache(
                 options.tailCacheBytes(),
                 checkpoint == null ? originPosition : checkpoint.head().position());
+        this.reads = new LongAdder();
+        this.cachesOnly = new IndexFiles(this);
+    }
+
+    private IndexFiles(IndexFiles shared) {
+        this.database = shared.database;
+        this.recentTails = shared.recentTails;
+        this.termBloomFilter = shared.termBloomFilter;
+        this.tailCache = shared.tailCache;
+        this.reads = shared.reads;
+        this.cachesOnly = null;
+    }
+
+    /** The same files, but a look-up that the caches cannot answer throws {@link OutOfTimeException}. */
+    public IndexFiles cachesOnly() {
+        return cachesOnly == null ? this : cachesOnly;
+    }
+
+    private void beginRead() {
+        if (cachesOnly == null) throw new OutOfTimeException();
+        reads.increment();
     }
 
     /** Like {@link #tail}, but it may be only a summary. */
@@ -87,13 +114,13 @@ public final class IndexFiles {
     }
 
     public PostingBlock readTail(byte[] term) {
-        reads.increment();
+        beginRead();
         return database.get(term, value -> value == null ? PostingBlock.EMPTY : PostingBlock.decode(value, false));
     }
 
     /** The sealed block that covers a position, which lies before the term's tail. */
     public PostingBlock sealedBlock(Name term, long position) {
-        reads.increment();
+        beginRead();
         byte[] target = blockKey(term.bytes, position);
         int prefix = target.length - Long.BYTES;
         return database.scan(target, Cache.FILL, blocks -> {
@@ -116,17 +143,25 @@ public final class IndexFiles {
                 .array();
     }
 
-    public @Nullable KeyRange lookUp(Name key) {
-        reads.increment();
+    public @Nullable KeyState lookUp(Name key) {
+        beginRead();
         byte[] value = read(key.bytes);
         if (value.length == 0) return null;
+        if (ControlValues.isClosedKey(value)) return ControlValues.decodeClosedKey(value);
         var in = new Varints.Reader(value);
         long first = in.next();
         return new KeyRange(first, first + in.next());
     }
 
-    public static byte[] encode(KeyRange range, Varints.Writer out) {
-        return out.add(range.first()).add(range.last() - range.first()).take();
+    public static byte[] encode(KeyState state, Varints.Writer out) {
+        return switch (state) {
+            case KeyRange(long first, long last) -> out.add(first).add(last - first).take();
+            case KeyState.Closed closed -> ControlValues.encode(closed.answer());
+        };
+    }
+
+    public RuleSet rules() {
+        return database.get(ControlValues.rulesKey(), value -> value == null ? RuleSet.EMPTY : ControlValues.decodeRules(value));
     }
 
     /** The names of the next few tags and types. */

@@ -1,5 +1,6 @@
 package io.kestrel.index.flush;
 
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.IndexCheckpoint;
@@ -52,7 +53,7 @@ public final class Flusher {
     private final CompactionRateLimiter pace;
     private final long fullMemtableBytes;
     private final int horizonKeys;
-    private final long originPosition;
+    private final ChainHead origin;
     private final LongSupplier logDurableThrough;
     private final Thread thread =
             Thread.ofPlatform().name("index-flush").daemon().unstarted(this::run);
@@ -72,18 +73,18 @@ public final class Flusher {
             MemtableWriter writer,
             IndexOptions options,
             LongSupplier logDurableThrough,
-            long originPosition) {
-        this.originPosition = originPosition;
+            ChainHead origin) {
+        this.origin = origin;
         this.database = database;
         this.files = files;
         this.memory = memory;
         this.writer = writer;
-        this.tailCompactor = new TailCompactor(database, files, options, originPosition);
+        this.tailCompactor = new TailCompactor(database, files, options, origin.position());
         this.pace = new CompactionRateLimiter(options.compactionBytesPerSecond(), System.nanoTime());
         this.fullMemtableBytes = options.memtableBytes() / 2;
         this.horizonKeys = options.horizonKeys();
         this.logDurableThrough = logDurableThrough;
-        this.horizonMillis = memory.layers().keyHorizon().fromMillis();
+        this.horizonMillis = Math.max(0, memory.layers().keyHorizon().fromMillis());
     }
 
     public void start() {
@@ -124,7 +125,7 @@ public final class Flusher {
             ImmutableMemtable frozen = memory.nextToFlush(Duration.ZERO);
             if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
             FlushRateLimiter spread = paceFor(frozen.memtable());
-            if (!ingestInDoubt || reopen(frozen) != frozen.head().position()) {
+            if (!ingestInDoubt || !reopen(frozen).equals(frozen.head())) {
                 List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);
                 ingestInDoubt = true;
                 ingestion.accept(written);
@@ -214,14 +215,11 @@ public final class Flusher {
      * Adding to a tail twice would count its events twice, so after a failure we ask the files where they end before trying
      * again. That is where they ended before, or else at the end of {@code next}.
      */
-    private long reopen(@Nullable ImmutableMemtable next) {
+    private ChainHead reopen(@Nullable ImmutableMemtable next) {
         return database.reopen(IndexCheckpoint.key(), stored -> {
-            long reached = stored == null
-                    ? originPosition
-                    : IndexCheckpoint.decode(stored).head().position();
-            if (reached != memory.layers().flushedThrough()
-                    && (next == null || reached != next.head().position())) {
-                throw new DamagedIndexException("the index's files have gone back to position " + reached);
+            ChainHead reached = stored == null ? origin : IndexCheckpoint.decode(stored).head();
+            if (!reached.equals(memory.flushedHead()) && (next == null || !reached.equals(next.head()))) {
+                throw new DamagedIndexException("the index's files have gone back to position " + reached.position());
             }
             return reached;
         });

@@ -1,5 +1,6 @@
 package io.kestrel.index.flush;
 
+import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.encoding.Name;
@@ -136,8 +137,8 @@ public final class MemtableWriter implements AutoCloseable {
         for (int number : memtable.keys.sorted()) {
             pace.step(1);
             byte[] name = memtable.keys.name(number);
-            KeyRange range = Objects.requireNonNull(memtable.keyRange(number));
-            (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(range, out));
+            KeyState state = Objects.requireNonNull(memtable.keyState(number));
+            (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(state, out));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.index.flush;
 
+import io.kestrel.model.RuleSet;
+import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.TypeCodes;
@@ -41,9 +43,10 @@ final class PostingFiles {
         writeTails(
                 (int) ((long) order.length * slice / slices), (int) ((long) order.length * (slice + 1) / slices), file);
         if (slice == slices - 1) {
-            for (int code = 1; code <= frozen.typeCodesAssigned(); code++)
+            for (int code = 1; code <= frozen.checkpoint().typeCodesAssigned(); code++)
                 file.put(IndexFiles.typeCodeKey(code), typeCodes.name(code));
-            file.put(IndexCheckpoint.key(), new IndexCheckpoint(frozen.head(), frozen.typeCodesAssigned()).encode());
+            file.put(IndexCheckpoint.key(), frozen.checkpoint().encode());
+if (frozen.newRules() instanceof RuleSet rules) file.put(ControlValues.rulesKey(), ControlValues.encode(rules));
         }
     }
 

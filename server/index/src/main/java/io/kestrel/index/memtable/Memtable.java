@@ -1,5 +1,8 @@
 package io.kestrel.index.memtable;
 
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.index.encoding.ControlValues;
+import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.encoding.ArrayGrowth;
 import io.kestrel.index.encoding.KeyNames;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Memtable {
     private static final VarHandle RANGE = MethodHandles.arrayElementVarHandle(long[].class);
 
+    private static final int ARRAY_OVERHEAD_BYTES = 24;
+
     /** This part holds the events after this position. */
     public final long after;
 
@@ -26,8 +31,14 @@ public final class Memtable {
 
     private final PostingLists postings;
     private final RunningCounts runningCounts = new RunningCounts();
-    /** For each key, the distances from {@link #after} to its first and last events. */
+    /** For each key, the distances from {@link #after} to its first and last events. For a closed one, the complement of its place in {@link #closedKeys}. */
     private volatile long[] keyRanges;
+
+    /** As {@link ControlValues} stores them. */
+    private volatile byte[][] closedKeys = {};
+
+    private int closedCount;
+    private long closedBytes;
 
     private volatile long newestKeyTime = KeyNames.NO_TIME;
 
@@ -57,9 +68,21 @@ public final class Memtable {
     }
 
     void addKey(byte[] name, int offset, int length, long hash, long first, long last) {
+        addKey(name, offset, length, hash, ((first - after) << 32) | (last - after));
+    }
+
+    void addClosedKey(Name key, Declined answer) {
+        byte[] value = ControlValues.encode(answer);
+        if (closedCount == closedKeys.length) closedKeys = Arrays.copyOf(closedKeys, ArrayGrowth.toHold(closedCount + 1));
+        closedKeys[closedCount] = value;
+        closedBytes += ARRAY_OVERHEAD_BYTES + value.length;
+        addKey(key.bytes, 0, key.bytes.length, key.hash, ~(long) closedCount++);
+    }
+
+    private void addKey(byte[] name, int offset, int length, long hash, long range) {
         int number = keys.add(name, offset, length, hash);
         if (number >= keyRanges.length) keyRanges = Arrays.copyOf(keyRanges, ArrayGrowth.toHold(number + 1));
-        RANGE.setRelease(keyRanges, number, ((first - after) << 32) | (last - after));
+        RANGE.setRelease(keyRanges, number, range);
         long time = KeyNames.time(name, offset);
         if (time > newestKeyTime) newestKeyTime = time;
     }
@@ -80,7 +103,11 @@ public final class Memtable {
     }
 
     public int count(Name term, TypeFilter types, long countAfter, long through) {
-        int number = terms.find(term);
+        return count(terms.find(term), types, countAfter, through);
+    }
+
+    /** For the term with this number, which may be absent. */
+    public int count(int number, TypeFilter types, long countAfter, long through) {
         if (number == NameTable.ABSENT) return 0;
         MemtableRun run = run(number, through);
         int from = countAfter <= after ? 0 : run.countThrough(countAfter);
@@ -91,23 +118,24 @@ public final class Memtable {
         return count;
     }
 
-    public @Nullable KeyRange lookUp(Name key) {
+    public @Nullable KeyState lookUp(Name key) {
         if (KeyNames.time(key.bytes, 0) > newestKeyTime) return null;
-        return keyRange(keys.find(key));
+        return keyState(keys.find(key));
     }
 
-    public @Nullable KeyRange keyRange(int keyNumber) {
+    public @Nullable KeyState keyState(int keyNumber) {
         long[] ranges = keyRanges;
         if (keyNumber == NameTable.ABSENT || keyNumber >= ranges.length) return null;
         long range = (long) RANGE.getAcquire(ranges, keyNumber);
+        if (range < 0) return ControlValues.decodeClosedKey(closedKeys[(int) ~range]);
         return range == 0 ? null : new KeyRange(after + (range >>> 32), after + (int) range);
     }
 
     public long usedBytes() {
-        return terms.usedBytes() + postings.usedBytes() + keys.usedBytes() + (long) keys.size() * Long.BYTES;
+        return terms.usedBytes() + postings.usedBytes() + keys.usedBytes() + (long) keys.size() * Long.BYTES + closedBytes;
     }
 
     long heapBytes() {
-        return terms.heapBytes() + postings.heapBytes() + keys.heapBytes() + (long) keyRanges.length * Long.BYTES;
+        return terms.heapBytes() + postings.heapBytes() + keys.heapBytes() + (long) keyRanges.length * Long.BYTES + closedBytes;
     }
 }

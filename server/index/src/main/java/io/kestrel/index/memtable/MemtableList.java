@@ -1,5 +1,10 @@
 package io.kestrel.index.memtable;
 
+import io.kestrel.model.RuleSet;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.api.IndexHead;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexClosedException;
@@ -37,30 +42,46 @@ public final class MemtableList {
     private final Deque<RecentKeyFilter> horizons = new ArrayDeque<>();
 
     private Memtable active;
+    private ChainHead activeAfter;
     private long activeSinceNanos;
     private int latestTypeCode;
 
-    private volatile ChainHead head;
+    private boolean activeChangesRules;
+
+    private volatile IndexHead end;
+    private volatile ChainHead flushedHead;
+    private volatile int toFlush;
     private volatile Layers layers;
     private volatile double activeFull;
     private volatile boolean closed;
 
     public MemtableList(
             IndexOptions options,
-            ChainHead flushed,
+            IndexHead flushed,
             TypeCodes typeCodes,
             RecentKeyFilter horizon,
             Runnable requireSound) {
         this.options = options;
         this.typeCodes = typeCodes;
         this.requireSound = requireSound;
-        this.head = flushed;
-        this.active = new Memtable(flushed.position());
-        this.layers = new Layers(List.of(active), flushed.position(), horizon);
+        this.end = flushed;
+this.activeAfter = flushed.chain();
+this.flushedHead = flushed.chain();
+        this.active = new Memtable(flushed.chain().position());
+        this.layers = new Layers(List.of(active), flushed.chain().position(), horizon);
     }
 
     public ChainHead head() {
-        return head;
+        return end.chain();
+    }
+
+    public IndexHead end() {
+        return end;
+    }
+
+    /** Where the files end. */
+    public ChainHead flushedHead() {
+        return flushedHead;
     }
 
     public Layers layers() {
@@ -78,10 +99,10 @@ public final class MemtableList {
         try {
             awaitRoom();
             check(
-                    head.accepts(batch),
+                    head().accepts(batch),
                     "the batch at %d does not follow the index's head at %d",
                     batch.firstPosition(),
-                    head.position());
+                    head().position());
             check(
                     batch.eventCount() <= MemtableRun.MAX_DISTANCE,
                     "a batch of %d events is over the limit of %d",
@@ -91,12 +112,27 @@ public final class MemtableList {
             if (isActiveEmpty()) activeSinceNanos = System.nanoTime();
             if (prepared.names.isEmpty()) addNames(BatchNames.spell(batch, scratch, this::addNames));
             else prepared.names.forEach(this::addNames);
-            head = batch.head();
+            end = addControlRecords(batch);
             activeFull = (double) active.usedBytes() / options.memtableBytes();
             if (activeFull >= 1) freeze();
         } finally {
             lock.unlock();
         }
+    }
+
+    private IndexHead addControlRecords(Batch batch) {
+        long closedKeys = end.closedKeys();
+        RuleSet rules = end.rules();
+        for (ControlRecord record : batch.controlRecords()) {
+            if (record instanceof ControlRecord.KeyClosed closedKey) {
+                active.addClosedKey(Name.key(closedKey.key()), closedKey.answer());
+                closedKeys++;
+            } else {
+                rules = record.applyTo(rules);
+                activeChangesRules = true;
+            }
+        }
+        return new IndexHead(batch.head(), closedKeys, rules);
     }
 
     /** Returns the group, emptied. */
@@ -123,18 +159,21 @@ public final class MemtableList {
 
     /** How many immutable memtables are not in the files. */
     public int memtablesToFlush() {
-        Layers now = layers;
-        return now.memtables().size() - 1 - now.memtableAt(now.flushedThrough() + 1);
+return toFlush;
     }
 
     private boolean isActiveEmpty() {
-        return head.position() == active.after;
+        return head().equals(activeAfter);
     }
 
     private void freeze() {
         if (isActiveEmpty()) return;
-        unflushed.add(new ImmutableMemtable(active, head, typeCodes.assigned()));
-        active = closed ? new Memtable(head.position()) : active.successor(head.position());
+        var checkpoint = new IndexCheckpoint(head(), typeCodes.assigned(), end.closedKeys());
+unflushed.add(new ImmutableMemtable(active, checkpoint, activeChangesRules ? end.rules() : null));
+toFlush = unflushed.size();
+activeAfter = head();
+activeChangesRules = false;
+        active = closed ? new Memtable(head().position()) : active.successor(head().position());
         activeFull = 0;
         layers = layers.withNewMemtable(active);
         dropFlushedMemtables();
@@ -159,7 +198,9 @@ public final class MemtableList {
     public void flushed(RecentKeyFilter horizon) {
         lock.lock();
         try {
-            layers = layers.withFlushedThrough(unflushed.remove().head().position());
+            flushedHead = unflushed.remove().head();
+layers = layers.withFlushedThrough(flushedHead.position());
+toFlush = unflushed.size();
             horizons.add(horizon);
             dropFlushedMemtables();
             changed.signalAll();

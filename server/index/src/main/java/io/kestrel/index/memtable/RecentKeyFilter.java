@@ -14,10 +14,13 @@ import java.util.Arrays;
  * @param hashes of the listed keys, sorted
  */
 public record RecentKeyFilter(long fromMillis, long untilMillis, long[] hashes) {
+    /** For an index that has all its keys in memory. It lists nothing, from before every time that a key can have. */
+    public static final RecentKeyFilter NO_FILES = new RecentKeyFilter(KeyNames.NO_TIME, Long.MAX_VALUE, new long[0]);
+
     public boolean mayHold(Name key) {
-        long time = KeyNames.time(key.bytes, 0);
-        return time == KeyNames.NO_TIME
-                || time < fromMillis
+        // A key with no time sorts before them all.
+long time = KeyNames.time(key.bytes, 0);
+        return time < fromMillis
                 || time >= untilMillis
                 || Arrays.binarySearch(hashes, key.hash) >= 0;
     }

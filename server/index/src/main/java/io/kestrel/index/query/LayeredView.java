@@ -1,5 +1,8 @@
 package io.kestrel.index.query;
 
+import io.kestrel.index.api.KeyState;
+import io.kestrel.index.api.IndexHead;
+import java.util.List;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.encoding.Name;
@@ -12,9 +15,14 @@ import io.kestrel.model.Query;
 import org.jspecify.annotations.Nullable;
 
 /** A view is only a position. Each question finds out afresh which events are in memory and which in the files. */
-public record LayeredView(long head, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes)
+public record LayeredView(IndexHead end, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes)
         implements IndexView {
     private static final long[] NOTHING = {};
+
+    @Override
+    public long head() {
+        return end.chain().position();
+    }
 
     @Override
     public long count(Query query, long after, long through) {
@@ -30,20 +38,37 @@ public record LayeredView(long head, long originPosition, MemtableList memory, I
 
     private @Nullable QueryEvaluation evaluation(long after, long through, boolean backwards) {
         memory.requireUsable();
-        var walk = new Walk(Math.max(after, originPosition), Math.min(through, head), backwards);
+        var walk = new Walk(Math.max(after, originPosition), Math.min(through, head()), backwards);
         return walk.after() < walk.through() ? new QueryEvaluation(memory.layers(), files, typeCodes, walk) : null;
     }
 
     @Override
-    public @Nullable KeyRange lookUp(String key) {
+    public long balance(String tag, List<String> taken, List<String> returned) {
+        QueryEvaluation evaluation = evaluation(0, head(), false);
+        return evaluation == null ? 0 : evaluation.balance(tag, taken, returned);
+    }
+
+    @Override
+    public List<String> tags(String prefix, String after, int limit) {
+        memory.requireUsable();
+        return new TagListing(prefix, after, limit).from(memory.layers(), files);
+    }
+
+    @Override
+    public @Nullable KeyState lookUp(String key) {
         memory.requireUsable();
         Name name = Name.key(key);
         Layers layers = memory.layers();
-        KeyRange range = null;
-        for (int i = layers.memtables().size() - 1; i >= 0 && range == null; i--)
-            range = layers.memtables().get(i).lookUp(name);
-        if (range == null && mayBeOnDisk(name, layers)) range = files.lookUp(name);
-        return range != null && range.last() <= head ? range : null;
+        KeyState state = null;
+        for (int i = layers.memtables().size() - 1; i >= 0 && state == null; i--)
+            state = layers.memtables().get(i).lookUp(name);
+        if (state == null && mayBeOnDisk(name, layers)) state = files.lookUp(name);
+        return state instanceof KeyRange range && range.last() > head() ? null : state;
+    }
+
+    @Override
+    public IndexView withoutFileReads() {
+        return new LayeredView(end, originPosition, memory, files.cachesOnly(), typeCodes);
     }
 
     @Override
@@ -57,7 +82,7 @@ public record LayeredView(long head, long originPosition, MemtableList memory, I
         return mayBeOnDisk(Name.key(key), memory.layers());
     }
 
-    private boolean mayBeOnDisk(Name key, Layers layers) {
-        return layers.memoryStart() > originPosition && layers.keyHorizon().mayHold(key);
+    private static boolean mayBeOnDisk(Name key, Layers layers) {
+        return layers.keyHorizon().mayHold(key);
     }
 }

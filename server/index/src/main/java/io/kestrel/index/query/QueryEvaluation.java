@@ -40,6 +40,15 @@ final class QueryEvaluation {
         return count;
     }
 
+    /** For a range that begins with the log. */
+    long balance(String tag, List<String> taken, List<String> returned) {
+        TypeFilter plus = filterFor(taken);
+        TypeFilter minus = returned.isEmpty() ? TypeFilter.NONE : filterFor(returned);
+        if (plus != null && minus != null) return history(Name.tag(tag)).balance(plus, minus, walk.through());
+        long back = returned.isEmpty() ? 0 : count(new Query.Item(returned, List.of(tag)));
+        return count(new Query.Item(taken, List.of(tag))) - back;
+    }
+
     long[] find(Query query, int limit) {
         if (limit == 1 && query.items().size() > 1 && !query.matchesEverything()) return findOne(query.items());
         Cursor cursor = query.matchesEverything() ? Cursor.everything(walk) : cursor(oneItemPerTagSet(query.items()));
@@ -103,7 +112,7 @@ final class QueryEvaluation {
         int[] codes = new int[types.size()];
         int size = 0;
         for (String type : types) {
-            int code = typeCodes.codeOf(Name.type(type));
+            int code = typeCodes.codeOf(type);
             if (code != TypeCodes.UNCODED) codes[size++] = code;
             else if (typeCodes.isFull()) return null;
         }

@@ -42,6 +42,20 @@ final class TermHistory {
         return count;
     }
 
+    /** Two counts from the start of the log, for the price of one look-up in the files and in each memtable. */
+    long balance(TypeFilter taken, TypeFilter returned, long through) {
+        long split = Math.min(through, tailFor(through).completeThrough());
+        long balance = rankInFiles(split, taken) - rankInFiles(split, returned);
+        if (split >= through) return balance;
+        for (int index = layers.memtableAt(split + 1); index < layers.memtables().size(); index++) {
+            Memtable memtable = layers.memtables().get(index);
+            if (memtable.after >= through) break;
+            int number = memtable.terms.find(term);
+            balance += memtable.count(number, taken, split, through) - memtable.count(number, returned, split, through);
+        }
+        return balance;
+    }
+
     /** The postings around a position. */
     PostingRun runAt(long position) {
         if (position <= layers.memoryStart()) return blockAt(position);

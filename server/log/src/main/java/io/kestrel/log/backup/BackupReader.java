@@ -1,5 +1,7 @@
 package io.kestrel.log.backup;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import java.nio.file.Path;
@@ -25,7 +27,7 @@ public final class BackupReader {
 
     /** Reads all that {@code manifest} promises. The last batch is vouched for only once this returns. */
     public static void readAll(Path folder, BackupManifest manifest, Consumer<Batch> reader) {
-        if (!walk(folder, manifest.saved().position(), reader).equals(manifest.saved())) {
+        if (!walk(folder, head -> !head.isBefore(manifest.saved()), reader).equals(manifest.saved())) {
             throw new BackupException("The files in %s are not the ones that its manifest describes. Use another copy."
                     .formatted(folder));
         }
@@ -33,15 +35,21 @@ public final class BackupReader {
 
     /** Reads the batches that end at or before {@code position}, so no append is split. It needs no manifest. */
     public static void readThrough(Path folder, long position, Consumer<Batch> reader) {
-        walk(folder, position, batch -> {
-            if (batch.lastPosition() <= position) reader.accept(batch);
-        });
+        var reached = new AtomicReference<>(ChainHead.EMPTY);
+        try {
+            walk(folder, head -> head.position() > position, batch -> {
+                reached.set(batch.head());
+                if (batch.lastPosition() <= position) reader.accept(batch);
+            });
+        } catch (BackupException endOrDamage) {
+            // Beyond the last event that was asked for it reads on only to keep whatever control records it can.
+            if (reached.get().position() < position) throw endOrDamage;
+        }
     }
 
-    private static ChainHead walk(Path folder, long through, Consumer<Batch> reader) {
+    private static ChainHead walk(Path folder, Predicate<ChainHead> farEnough, Consumer<Batch> reader) {
         ChainHead head = ChainHead.EMPTY;
-        while (head.position() < through)
-            head = BatchFile.read(BatchFile.after(folder, head.position()), head, through, reader);
+        while (!farEnough.test(head)) head = BatchFile.read(BatchFile.toRead(folder, head), head, farEnough, reader);
         return head;
     }
 }

@@ -75,9 +75,9 @@ public final class BackupWriter implements AutoCloseable {
         return head;
     }
 
-    /** Passes only if {@code fromCluster}, the cluster's batch at the backup's head, is the one that the backup ends with. */
-    public void requireEndsWith(Batch fromCluster) {
-        if (!fromCluster.head().equals(head)) throw diverged();
+    /** For when the cluster has nothing more to give: it must then end in the very batch that the backup ends with. */
+    public void requireEndsWith(String clusterHash) {
+        if (!head.hash().toString().equals(clusterHash)) throw diverged();
     }
 
     public void add(Batch batch) throws IOException {
@@ -116,12 +116,12 @@ public final class BackupWriter implements AutoCloseable {
             open.out().flush();
             file.force(true);
         }
-        ChainHead readBack = BatchFile.read(draftPath(), manifest.saved(), Long.MAX_VALUE, _ -> {});
+        ChainHead readBack = BatchFile.read(draftPath(), manifest.saved(), _ -> false, _ -> {});
         if (!readBack.equals(head))
             throw new BackupException(draftPath() + " does not hold what was written to it. Check that disk.");
         Files.move(
                 draftPath(),
-                BatchFile.after(folder, manifest.saved().position()),
+                BatchFile.toWrite(folder, manifest.saved()),
                 StandardCopyOption.ATOMIC_MOVE,
                 StandardCopyOption.REPLACE_EXISTING);
         Disk.syncDirectory(folder);

@@ -1,5 +1,6 @@
 package io.kestrel.log.backup;
 
+import java.util.function.Predicate;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.MalformedBatchException;
@@ -20,8 +21,29 @@ final class BatchFile {
         return folder.resolve(String.format(Locale.ROOT, "%020d.batches", position + 1));
     }
 
-    /** Gives {@code reader} each batch that is whole and chains, until one holds {@code through}. Returns the chain's new end. */
-    static ChainHead read(Path file, ChainHead before, long through, Consumer<Batch> reader) {
+    /** A file of control records alone leaves its first position to the next file, which adds the time of the head before it. */
+    private static Path laterAtSamePosition(Path folder, ChainHead before) {
+        return folder.resolve(String.format(Locale.ROOT, "%020d.%d.batches", before.position() + 1, before.timestampMillis()));
+    }
+
+    static Path toRead(Path folder, ChainHead before) {
+        Path later = laterAtSamePosition(folder, before);
+        return Files.exists(later) ? later : after(folder, before.position());
+    }
+
+    /** A file that is there already and continues {@code before} was left by a run that died, and is replaced. */
+    static Path toWrite(Path folder, ChainHead before) {
+        Path usual = toRead(folder, before);
+        try {
+            if (Files.exists(usual)) read(usual, before, _ -> true, _ -> {});
+            return usual;
+        } catch (BackupException beginsEarlier) {
+            return laterAtSamePosition(folder, before);
+        }
+    }
+
+    /** Gives {@code reader} each batch that is whole and chains, until that is {@code farEnough}. Returns the chain's new end. */
+    static ChainHead read(Path file, ChainHead before, Predicate<ChainHead> farEnough, Consumer<Batch> reader) {
         ChainHead head = before;
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 20))) {
             long left = Files.size(file);
@@ -34,7 +56,7 @@ final class BatchFile {
                 if (!head.accepts(batch)) throw damaged(file, head, "it does not continue the events before it");
                 reader.accept(batch);
                 head = batch.head();
-            } while (left > 0 && head.position() < through);
+            } while (left > 0 && !farEnough.test(head));
             return head;
         } catch (NoSuchFileException _) {
             throw damaged(file, head, "it is missing");

@@ -12,15 +12,15 @@ import java.util.List;
  * Appends that commit together: the payload of one Raft entry. Immutable.
  *
  * <pre>
- * hash:16 version:4 eventCount:4 previousHash:16 firstPosition:8 term:8 timestamp:8 {@link EventRecord}*
+ * hash:16 version:4 eventCount:4 previousHash:16 firstPosition:8 term:8 timestamp:8 {@link EventRecord}* {@link ControlRecord}*
  * </pre>
  *
- * The hash covers everything after itself.
+ * The hash covers everything after itself. A batch may hold control records alone. Its first position is then the one
+ * that the next event will take, and its last is the one before.
  */
 public final class Batch {
     public static final int HEADER_BYTES = 64;
 
-    private static final int FORMAT_VERSION = 1;
     private static final int HASH = 0;
     private static final int VERSION = 16;
     private static final int EVENT_COUNT = 20;
@@ -47,10 +47,15 @@ public final class Batch {
         this.eventOffsets = eventOffsets;
     }
 
-    /** Gives the appends their positions. If the clock went back, the batch takes the time of {@code previous}. */
     public static Batch seal(ChainHead previous, long term, long timestampMillis, List<EncodedAppend> appends) {
-        check(!appends.isEmpty(), "a batch has at least one append");
-        int size = HEADER_BYTES;
+        return seal(previous, term, timestampMillis, appends, List.of());
+    }
+
+    /** Gives the appends their positions. If the clock went back, the batch takes the time of {@code previous}. */
+    public static Batch seal(ChainHead previous, long term, long timestampMillis, List<EncodedAppend> appends, List<ControlRecord> records) {
+        check(!appends.isEmpty() || !records.isEmpty(), "a batch holds something");
+        byte[] control = ControlCodec.encode(records);
+        int size = HEADER_BYTES + control.length;
         int eventCount = 0;
         for (EncodedAppend append : appends) {
             size = Math.addExact(size, append.sizeBytes());
@@ -63,12 +68,15 @@ public final class Batch {
             at += append.sizeBytes();
         }
 
+        System.arraycopy(control, 0, bytes, at, control.length);
+
         long first = previous.position() + 1;
-        long timestamp = Math.max(timestampMillis, previous.timestampMillis());
+        // See ChainHead.isBefore for why a batch with no events must be later.
+        long timestamp = Math.max(timestampMillis, previous.timestampMillis() + (eventCount == 0 ? 1 : 0));
         int[] offsets = locateEvents(bytes, eventCount);
         for (int i = 0; i < eventCount; i++) EventRecord.stamp(bytes, offsets[i], first + i, timestamp);
 
-        Bytes.putInt(bytes, VERSION, FORMAT_VERSION);
+        Bytes.putInt(bytes, VERSION, records.isEmpty() ? EntryFormat.EVENTS_ONLY : EntryFormat.CONTROL_RECORDS);
         Bytes.putInt(bytes, EVENT_COUNT, eventCount);
         putHash(bytes, PREVIOUS_HASH, previous.hash());
         Bytes.putLong(bytes, FIRST_POSITION, first);
@@ -95,16 +103,20 @@ public final class Batch {
         int version = Bytes.getInt(bytes, VERSION);
         if (version > EntryFormat.NEWEST && digest(bytes).equals(getHash(bytes, HASH)))
             throw new NewerFormatException("a batch of events", version, EntryFormat.NEWEST);
-        if (version != FORMAT_VERSION) throw new MalformedBatchException("unknown format version " + version);
+        if (version < EntryFormat.OLDEST || version > EntryFormat.NEWEST) throw new MalformedBatchException("unknown format version " + version);
         int eventCount = Bytes.getInt(bytes, EVENT_COUNT);
         long first = Bytes.getLong(bytes, FIRST_POSITION);
-        if (eventCount < 1 || eventCount > bytes.length / EventRecord.HEADER_BYTES) {
+        if (eventCount < 0 || eventCount > bytes.length / EventRecord.HEADER_BYTES) {
             throw new MalformedBatchException("impossible event count " + eventCount);
         }
         if (first < 1 || first > Long.MAX_VALUE - eventCount) {
             throw new MalformedBatchException("impossible position " + first);
         }
-        return new Batch(bytes, locateEvents(bytes, eventCount));
+        var batch = new Batch(bytes, locateEvents(bytes, eventCount));
+        boolean hasRecords = batch.endOfEvents() < bytes.length;
+        if (hasRecords && version < EntryFormat.CONTROL_RECORDS) throw new MalformedBatchException("bytes follow the last event");
+        if (!hasRecords && eventCount == 0) throw new MalformedBatchException("it holds nothing");
+        return batch;
     }
 
     /** The bytes themselves. They must not be changed. */
@@ -159,6 +171,12 @@ public final class Batch {
         return eventOffsets[(int) (position - first)];
     }
 
+    /** In the order in which they were decided. Each call decodes them. */
+    public List<ControlRecord> controlRecords() {
+        int from = endOfEvents();
+        return from == bytes.length ? List.of() : ControlCodec.decode(bytes, from);
+    }
+
     /** Allocates nothing for each event. */
     public void scan(Visitor visitor) {
         var reader = new FieldReader(bytes);
@@ -184,8 +202,13 @@ public final class Batch {
             offsets[i] = at;
             at += EventRecord.length(bytes, at);
         }
-        if (at != bytes.length) throw new MalformedBatchException("bytes follow the last event");
         return offsets;
+    }
+
+    private int endOfEvents() {
+        if (eventOffsets.length == 0) return HEADER_BYTES;
+        int last = eventOffsets[eventOffsets.length - 1];
+        return last + EventRecord.length(bytes, last);
     }
 
     private static ChainHash digest(byte[] bytes) {

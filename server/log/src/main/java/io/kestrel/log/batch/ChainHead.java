@@ -12,6 +12,18 @@ public record ChainHead(long position, ChainHash hash, long timestampMillis) {
         return batch.firstPosition() == position + 1 && batch.previousHash().equals(hash);
     }
 
+    /**
+     * Orders the heads of one history. A position alone does not, since a batch of control records takes none. But such a
+     * batch is always given a later time than the head that it follows.
+     */
+    public boolean isBefore(ChainHead other) {
+        return isBefore(other.position, other.timestampMillis);
+    }
+
+    public boolean isBefore(long otherPosition, long otherTimestampMillis) {
+        return position < otherPosition || (position == otherPosition && timestampMillis < otherTimestampMillis);
+    }
+
     /** The head once {@code batch} has been offered: unchanged if it does not chain. */
     public ChainHead after(Batch batch) {
         return accepts(batch) ? batch.head() : this;

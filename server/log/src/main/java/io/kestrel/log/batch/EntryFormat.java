@@ -7,8 +7,12 @@ import io.kestrel.log.io.Bytes;
  * A cluster writes a format only once all its voters can read it.
  */
 public final class EntryFormat {
-    public static final int OLDEST = 1;
-    public static final int NEWEST = 1;
+    public static final int EVENTS_ONLY = 1;
+    /** A batch may end in {@link ControlRecord}s. One that has none is still written in the first format. */
+    public static final int CONTROL_RECORDS = 2;
+
+    public static final int OLDEST = EVENTS_ONLY;
+    public static final int NEWEST = CONTROL_RECORDS;
 
     /** In every format a batch begins with a hash of all that follows, and then this number. */
     private static final int OFFSET = 16;

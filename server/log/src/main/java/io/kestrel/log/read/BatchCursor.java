@@ -1,5 +1,6 @@
 package io.kestrel.log.read;
 
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.SegmentCatalog;
@@ -9,15 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCursor {
     private final SegmentCatalog catalog;
     private final LogReader reader;
-    private long nextPosition;
+    private ChainHead through;
 
-    /** The entry of the batch last returned; 0 before the first. */
-    private long index;
+    /** The last entry that is not to be returned, or -1 until that has been found. */
+    private long index = -1;
 
-    public BatchCursor(SegmentCatalog catalog, LogReader reader, long position) {
+    public BatchCursor(SegmentCatalog catalog, LogReader reader, ChainHead after) {
         this.catalog = catalog;
         this.reader = reader;
-        this.nextPosition = position;
+        this.through = after;
     }
 
     /**
@@ -25,14 +26,28 @@ public final class BatchCursor {
      * stops there. After a {@link DamagedLogException} the call can be repeated.
      */
     public @Nullable Batch next() {
-        if (nextPosition > catalog.tip().chain().position()) return null;
-        LogRecord record = index == 0
-                ? reader.recordHolding(nextPosition)
-                : reader.recordInOrder(index + 1, LogReader.Proof.REQUIRED);
+        if (!through.isBefore(catalog.tip().chain())) return null;
+        if (index < 0) index = lastEntryThrough();
+        LogRecord record = reader.recordInOrder(index + 1, LogReader.Proof.REQUIRED);
         while (record.batch() == null)
             record = reader.recordInOrder(record.header().index() + 1, LogReader.Proof.REQUIRED);
         index = record.header().index();
-        nextPosition = record.header().chain().position() + 1;
+        through = record.header().chain();
         return record.batch();
+    }
+
+    /** Any number of batches without events may follow the last event, so it steps over them in growing strides. */
+    private long lastEntryThrough() {
+        boolean atOrigin = through.position() <= reader.fingerprint(0).chain().position();
+        long last = atOrigin ? 0 : reader.recordHolding(through.position()).header().index();
+        for (long stride = 1; stride > 0; ) {
+            if (last + stride <= catalog.tip().index() && !through.isBefore(reader.fingerprint(last + stride).chain())) {
+                last += stride;
+                stride *= 2;
+            } else {
+                stride /= 2;
+            }
+        }
+        return last;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.node.api;
 
+import io.kestrel.model.BatchPage;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
@@ -46,11 +47,11 @@ public interface Administration {
     CompletableFuture<Verification> verify();
 
     /**
-     * About a megabyte of committed batches as the log holds them, beginning with the one that holds {@code position}. Blocks.
+     * About a megabyte of committed batches as the log holds them, after the one with this end and time. Blocks.
      *
      * @throws UnavailableException if this node is not ready, has not come so far, or finds its copy damaged
      */
-    List<byte[]> batches(Position position);
+    BatchPage batchesAfter(Position position, long timestampMillis);
 
     /** This node's status, and then that of each other member that answers within a moment. It never fails. */
     CompletableFuture<List<NodeStatus>> survey();

@@ -72,7 +72,7 @@ final class Scrubber {
     private void compareWithLog(EventIndex index, long entry) {
         long flushed = index.flushedThrough();
         log.repair().readableFingerprint(entry).map(Fingerprint::chain).ifPresent(chain -> {
-            if (chain.position() > flushed || chain.equals(log.chainAt(0))) return;
+            if (chain.position() > flushed || chain.position() == log.chainAt(0).position()) return;
             index.verifyAgainst(log.batchAt(chain.position()));
         });
     }

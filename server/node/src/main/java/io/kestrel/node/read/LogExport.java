@@ -1,5 +1,8 @@
 package io.kestrel.node.read;
 
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.BatchPage;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.InvalidRequestException;
@@ -17,17 +20,19 @@ public final class LogExport {
 
     private LogExport() {}
 
-    public static List<byte[]> from(LocalState state, long position) {
-        if (position < 1) throw InvalidRequestException.malformed("position", "must be 1 or more");
-        if (state.readiness().require().head() < position) throw Unavailable.behind(position);
+    public static BatchPage after(LocalState state, long position, long timestampMillis) {
+        state.readiness().require();
+        ChainHead head = state.applied().head();
+        if (head.isBefore(position, timestampMillis)) throw Unavailable.behind(position);
         try {
-            Batch first = state.applied().batchAt(position);
-            List<byte[]> page = new ArrayList<>(List.of(first.bytes()));
-            var following = new AppliedBatches(state.applied(), first.lastPosition());
-            long bytes = first.bytes().length;
-            while (following.next() instanceof Batch next && (bytes += next.bytes().length) <= PAGE_BYTES)
+            List<byte[]> page = new ArrayList<>();
+            var batches = new AppliedBatches(state.applied(), new ChainHead(position, ChainHash.ZERO, timestampMillis));
+            for (long bytes = 0; bytes < PAGE_BYTES && batches.next() instanceof Batch next; ) {
                 page.add(next.bytes());
-            return page;
+                bytes += next.bytes().length;
+                if (head.isBefore(next.head())) head = next.head();
+            }
+            return new BatchPage(page, head.hash().toString());
         } catch (DamagedLogException e) {
             throw new UnavailableException("this part of the node's log is being repaired", Duration.ofSeconds(1));
         }

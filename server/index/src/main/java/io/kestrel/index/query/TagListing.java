@@ -1,0 +1,43 @@
+package io.kestrel.index.query;
+
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.Layers;
+import io.kestrel.index.memtable.Memtable;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Lists tags in the order of their bytes. The files are in that order. The memtables are not, so each is read through. */
+final class TagListing {
+    private final byte[] prefix;
+    private final byte[] after;
+    private final int limit;
+    private final TreeSet<byte[]> first = new TreeSet<>(Arrays::compareUnsigned);
+
+    TagListing(String prefix, String after, int limit) {
+        this.prefix = Name.tag(prefix).bytes;
+        this.after = Name.tag(after).bytes;
+        this.limit = limit;
+    }
+
+    List<String> from(Layers layers, IndexFiles files) {
+        byte[] start = Arrays.compareUnsigned(after, prefix) > 0 ? after : prefix;
+        // One more, since the first may be the tag that the last page ended with.
+        files.termsFrom(start, limit + 1).forEach(this::offer);
+        for (Memtable memtable : layers.memtables()) memtable.terms.forEachWithPrefix(prefix, this::offer);
+        return first.stream()
+                .map(name -> new String(name, 1, name.length - 1, StandardCharsets.UTF_8))
+                .toList();
+    }
+
+    private void offer(byte[] name) {
+        if (name.length < prefix.length
+                || !Arrays.equals(name, 0, prefix.length, prefix, 0, prefix.length)
+                || Arrays.compareUnsigned(name, after) <= 0
+                || (first.size() == limit && Arrays.compareUnsigned(name, first.last()) >= 0)) return;
+        first.add(name);
+        if (first.size() > limit) first.removeLast();
+    }
+}

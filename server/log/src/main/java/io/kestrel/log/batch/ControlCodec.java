@@ -1,0 +1,142 @@
+package io.kestrel.log.batch;
+
+import io.kestrel.log.batch.ControlRecord.KeyClosed;
+import io.kestrel.log.batch.ControlRecord.RuleAdded;
+import io.kestrel.log.batch.ControlRecord.RuleRemoved;
+import io.kestrel.model.AppendResult.Abandoned;
+import io.kestrel.model.AppendResult.BrokenLimit;
+import io.kestrel.model.AppendResult.BrokenRule;
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult.Reason;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The bytes of {@link ControlRecord}s, one after another. The index stores them in the same form.
+ *
+ * <pre>
+ * record = 1 key position:8 reason | 2 name tag isPrefix atMost:8 takenCount type* returnedCount type* | 3 name
+ * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8
+ * </pre>
+ */
+public final class ControlCodec {
+    private static final int KEY_CLOSED = 1;
+    private static final int RULE_ADDED = 2;
+    private static final int RULE_REMOVED = 3;
+
+    private static final int ABANDONED = 0;
+    private static final int BROKEN_LIMIT = 1;
+    private static final int BROKEN_RULE = 2;
+
+    private static final int TYPICAL_BYTES = 112;
+
+    private ControlCodec() {}
+
+    public static byte[] encode(List<? extends ControlRecord> records) {
+        var out = new FieldWriter(TYPICAL_BYTES * records.size());
+        for (ControlRecord record : records) write(out, record);
+        return Arrays.copyOf(out.array(), out.size());
+    }
+
+    /** @throws MalformedBatchException unless whole records fill the array from {@code offset} on */
+    public static List<ControlRecord> decode(byte[] bytes, int offset) {
+        var in = new FieldReader(bytes);
+        in.moveTo(offset, bytes.length);
+        List<ControlRecord> records = new ArrayList<>();
+        try {
+            while (in.take(0) < bytes.length) records.add(read(in));
+        } catch (InvalidRequestException impossibleValue) {
+            throw new MalformedBatchException("a control record's " + impossibleValue.getMessage());
+        }
+        return records;
+    }
+
+    private static void write(FieldWriter out, ControlRecord record) {
+        switch (record) {
+            case KeyClosed(String key, Declined answer) -> {
+                out.varint(KEY_CLOSED);
+                out.text(key);
+                out.fixedLong(answer.position().value());
+                write(out, answer.reason());
+            }
+            case RuleAdded(Rule rule) -> {
+                out.varint(RULE_ADDED);
+                out.text(rule.name());
+                out.text(rule.tag());
+                out.varint(rule.isPrefix() ? 1 : 0);
+                out.fixedLong(rule.atMost());
+                write(out, rule.taken());
+                write(out, rule.returned());
+            }
+            case RuleRemoved(String name) -> {
+                out.varint(RULE_REMOVED);
+                out.text(name);
+            }
+        }
+    }
+
+    private static void write(FieldWriter out, Reason reason) {
+        switch (reason) {
+            case Abandoned _ -> out.varint(ABANDONED);
+            case BrokenLimit limit -> {
+                out.varint(BROKEN_LIMIT);
+                out.varint(limit.limit());
+                write(out, limit.tag(), limit.balance(), limit.atMost());
+            }
+            case BrokenRule rule -> {
+                out.varint(BROKEN_RULE);
+                out.text(rule.rule());
+                write(out, rule.tag(), rule.balance(), rule.atMost());
+            }
+        }
+    }
+
+    private static void write(FieldWriter out, String tag, long balance, long atMost) {
+        out.text(tag);
+        out.fixedLong(balance);
+        out.fixedLong(atMost);
+    }
+
+    private static void write(FieldWriter out, List<String> types) {
+        out.varint(types.size());
+        types.forEach(out::text);
+    }
+
+    private static ControlRecord read(FieldReader in) {
+        return switch (in.varint()) {
+            case KEY_CLOSED -> {
+                String key = in.text();
+                Position position = Position.of(in.fixedLong());
+                yield new KeyClosed(key, new Declined(readReason(in), position, false));
+            }
+            case RULE_ADDED -> {
+                String name = in.text();
+                String tag = in.text();
+                boolean isPrefix = in.varint() != 0;
+                long atMost = in.fixedLong();
+                yield new RuleAdded(new Rule(name, tag, isPrefix, readTypes(in), readTypes(in), atMost));
+            }
+            case RULE_REMOVED -> new RuleRemoved(in.text());
+            default -> throw new MalformedBatchException("a control record is of no known kind");
+        };
+    }
+
+    private static Reason readReason(FieldReader in) {
+        return switch (in.varint()) {
+            case ABANDONED -> new Abandoned();
+            case BROKEN_LIMIT -> new BrokenLimit(in.varint(), in.text(), in.fixedLong(), in.fixedLong());
+            case BROKEN_RULE -> new BrokenRule(in.text(), in.text(), in.fixedLong(), in.fixedLong());
+            default -> throw new MalformedBatchException("a key was closed for no known reason");
+        };
+    }
+
+    private static List<String> readTypes(FieldReader in) {
+        List<String> types = new ArrayList<>();
+        for (int left = in.varint(); left > 0; left--) types.add(in.text());
+        return types;
+    }
+}
