@@ -26,6 +26,11 @@ public sealed interface AppendResult {
             return new Declined(reason, position, true);
         }
 
+        /** The tag whose balance stood in the way, or empty. */
+        public String tag() {
+            return reason instanceof BrokenRule rule ? rule.tag() : reason instanceof BrokenLimit limit ? limit.tag() : "";
+        }
+
         /** A sentence for people. */
         public String explanation() {
             if (reason instanceof BrokenRule rule)

@@ -149,11 +149,11 @@ public final class Admin {
         return StatusWire.fromWire(found);
     }
 
-    /** For backups: committed batches from the node at the client's first address, after the one with this end and time. */
-    public BatchPage batchesAfter(UUID history, Position position, long timestampMillis, boolean fresh) {
+    /** For backups: committed batches from the node at the client's first address, after this head. */
+    public BatchPage batchesAfter(UUID history, byte[] head, boolean fresh) {
         var request = AdminWire.BatchesRequest.newBuilder()
                 .setHistory(history.toString())
-                .setAfterPosition(position.value()).setAfterTimestampMillis(timestampMillis).setFresh(fresh)
+                .setAfter(ByteString.copyFrom(head)).setFresh(fresh)
                 .build();
         AdminWire.BatchPage page = Loop.await(
                 onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));

@@ -238,7 +238,7 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public BatchPage batchesAfter(Position position, long timestampMillis) {
+    public BatchPage batchesAfter(byte[] head) {
         return new BatchPage(List.of(), "");
     }
 

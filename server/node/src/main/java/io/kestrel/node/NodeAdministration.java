@@ -49,12 +49,12 @@ record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implement
 
     @Override
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
+        return assembly.get().store().appends().changeRule(change, caller);
     }
 
     @Override
     public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
+        return assembly.get().store().reads().checkRule(rule, afterTag, caller);
     }
 
     @Override
@@ -63,8 +63,8 @@ record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implement
     }
 
     @Override
-    public BatchPage batchesAfter(Position position, long timestampMillis) {
-        return LogExport.after(assembly.get().state(), position.value(), timestampMillis);
+    public BatchPage batchesAfter(byte[] head) {
+        return LogExport.after(assembly.get().state(), head);
     }
 
     @Override

@@ -42,7 +42,7 @@ final class NodeRuntime implements AutoCloseable {
     private final Consensus consensus;
     private final Healing healing;
     private final LocalState state;
-    private final EventStore store;
+    private final NodeStore store;
     private final StatusCollector survey;
 
     /** @param restart asks for this runtime to be replaced, and does not block */
@@ -142,7 +142,7 @@ final class NodeRuntime implements AutoCloseable {
         healing.watch(consensus, indexer);
     }
 
-    EventStore store() {
+    NodeStore store() {
         return store;
     }
 

@@ -57,8 +57,7 @@ record NodeStore(
 
     @Override
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
-        return reads.reach(consistency, caller)
-                .thenApply(view -> new RuleList(Position.of(view.head()), List.of(), false));
+        return reads.rules(afterName, consistency, caller);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.index.api.IndexView;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.model.Member;
@@ -78,6 +79,7 @@ record StatusReport(
         details.put("waitingAppendBytes", appends.waitingBytes());
         details.put("subscriptions", subscriptions.count());
         details.put("hottestTags", appends.hottestTags());
+        if (state.indexed().current() instanceof IndexView view) details.put("rules", appends.ruleDetails(view.end().rules()));
         details.put("traffic", traffic.details());
         return details;
     }

@@ -77,6 +77,11 @@ final class ScriptedConsensus implements Consensus {
         listener().onLeaderStop();
     }
 
+    /** It takes appends as a follower does, but still gives fresh heads, so that it can stand in for its own leader. */
+    void stopSequencing() {
+        listener().onLeaderStop();
+    }
+
     synchronized void lead() {
         term++;
         leading = true;

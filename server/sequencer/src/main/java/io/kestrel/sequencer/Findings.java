@@ -1,5 +1,8 @@
 package io.kestrel.sequencer;
 
+import java.util.Objects;
+import io.kestrel.model.RuleSet;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Clause;
@@ -8,16 +11,21 @@ import io.kestrel.model.Group;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the committed log says about a group's keys and clauses, as of one position. Gathering it may read the disk and
+ * What the committed log says about a group's keys, clauses and balances, as of one position. Gathering it may read the disk and
  * runs in parallel; the {@link Sequencer} then has only the events after that position left to check.
  */
 public final class Findings {
     private final Group group;
-    private final @Nullable Committed[] earlier;
+    private final @Nullable AppendResult[] earlier;
     private final Tally[] shared;
     private final Tally[][] own;
     private final long furthestAfter;
     private long asOf;
+    private long closedKeys;
+    /** Null until a leader has asked for them. They belong to {@link #rules}. */
+    private Balances @Nullable [] balances;
+
+    private @Nullable RuleSet rules;
     private boolean hasBrokenClause;
     private Footprint @Nullable [] footprints;
 
@@ -45,7 +53,7 @@ public final class Findings {
     /** Findings as of the start of the log, where nothing is known yet. */
     public Findings(Group group) {
         this.group = group;
-        this.earlier = new Committed[group.members().size()];
+        this.earlier = new AppendResult[group.members().size()];
         this.shared = tallies(group.shared());
         this.own = new Tally[earlier.length][];
         for (int member = 0; member < own.length; member++)
@@ -61,7 +69,7 @@ public final class Findings {
      * same head or a later one, has finished the work.
      */
     public Findings advance(History history) {
-        if (history.head() <= asOf) return this;
+        if (history.head() <= asOf && history.closedKeys() <= closedKeys) return this;
         for (int member = 0; member < earlier.length; member++) {
             if (earlier[member] == null)
                 earlier[member] = history.lookUp(group.members().get(member).key());
@@ -72,7 +80,41 @@ public final class Findings {
             for (Tally[] tallies : own) advance(tallies, history);
         }
         asOf = history.head();
+        closedKeys = history.closedKeys();
         return this;
+    }
+
+    /**
+     * The same, and with the balances too, which only the leader needs.
+     *
+     * @param expected the rules that will probably be in force when the group is judged. A wrong guess costs only time.
+     */
+    public Findings advance(History history, RuleSet expected) {
+        advance(history);
+        if (isRepeat() || isDoomed()) return this;
+        for (Balances member : balancesUnder(expected)) member.advance(history);
+        return this;
+    }
+
+    /** Whether they hold all that judging the group under these rules takes from the committed log. */
+    boolean cover(RuleSet inForce) {
+        if (isRepeat() || isDoomed()) return true;
+        for (Balances member : balancesUnder(inForce)) {
+            if (!member.areCountedThrough(asOf)) return false;
+        }
+        return true;
+    }
+
+    private Balances[] balancesUnder(RuleSet wanted) {
+        if (balances == null) {
+            Balances[] made = new Balances[earlier.length];
+            for (int member = 0; member < made.length; member++) made[member] = new Balances(group.members().get(member), wanted);
+            balances = made;
+        } else if (!wanted.equals(rules)) {
+            for (Balances member : balances) member.switchTo(wanted);
+        }
+        rules = wanted;
+        return balances;
     }
 
     private void advance(Tally[] tallies, History history) {
@@ -95,7 +137,11 @@ public final class Findings {
         return asOf;
     }
 
-    /** Whether the first member's key is committed already. */
+    long closedKeys() {
+        return closedKeys;
+    }
+
+    /** Whether the first member's key is committed or closed already. */
     public boolean isRepeat() {
         return earlier[0] != null;
     }
@@ -128,8 +174,12 @@ public final class Findings {
     }
 
     @Nullable
-    Committed earlier(int member) {
+    AppendResult earlier(int member) {
         return earlier[member];
+    }
+
+    Balances balances(int member) {
+        return Objects.requireNonNull(balances)[member];
     }
 
     Tally[] shared() {

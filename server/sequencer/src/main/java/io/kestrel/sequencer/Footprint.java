@@ -65,12 +65,16 @@ final class Footprint {
         watchesTagsOnly = tagsOnly;
 
         int sum = 0;
-        for (String name : names) sum += 1 + name.length() / CHARS_A_NAME;
+        for (String name : names) sum += weigh(name);
         weight = sum;
     }
 
     String key() {
         return names[names.length - 1];
+    }
+
+    static int weigh(String name) {
+        return 1 + name.length() / CHARS_A_NAME;
     }
 
     static int hash(String name) {

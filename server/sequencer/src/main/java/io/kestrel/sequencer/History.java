@@ -1,19 +1,20 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Query;
 import org.jspecify.annotations.Nullable;
 
-/** The committed log as of one head, as far as conditions care. Ranges exclude {@code after} and end at the head. */
-public interface History {
+/** The committed log as of one head, as far as judging an append goes. */
+public interface History extends EventCounts {
     long head();
 
-    long count(Query query, long after);
+    /** How many keys the log has closed. Closing one takes no position, so the head alone does not say how far this reaches. */
+    long closedKeys();
 
     /** The position of the newest match, or 0 if there is none. */
     long newest(Query query, long after);
 
-    /** The positions that {@code key} was committed at, marked as a duplicate. */
+    /** Committed or Declined, marked as a duplicate, if the key has been used up. */
     @Nullable
-    Committed lookUp(String key);
+    AppendResult lookUp(String key);
 }

@@ -2,13 +2,18 @@ package io.kestrel.sequencer;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
+import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Position;
+import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.Findings.Tally;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,25 +22,32 @@ import org.jspecify.annotations.Nullable;
  * The one serial step of an append: it finishes the check that {@link Findings} began, and assigns positions.
  *
  * <p>Findings cover the log through their {@code asOf}. The window covers everything from there to the tip, accepted
- * events that are not yet committed included. So each condition is checked against exactly the events that will
- * precede its append. If one of those is lost, every later verdict is void and this sequencer must be thrown away.
+ * events and closed keys that are not yet committed included. So each append is checked against exactly what will
+ * precede it. If any of that is lost, every later verdict is void and this sequencer must be thrown away.
+ *
+ * <p>Counts only grow, so a Conflict is final by itself. A balance can fall, so a Declined is made final by closing its key.
  */
 public final class Sequencer {
     private final Window window;
+    private final RuleActivity activity;
+    private RuleSet rules;
 
-    /** Continues a log whose committed events end at {@code head}, with nothing in flight. */
-    public Sequencer(long head, WindowSize size) {
-        this(head, size, ~0);
+    /** Continues a log that is committed as far as {@code log} reaches, with nothing in flight. */
+    public Sequencer(History log, RuleSet rules, WindowSize size, RuleActivity activity) {
+        this(new Window(log.head(), log.closedKeys(), size, ~0), rules, activity);
     }
 
-    Sequencer(long head, WindowSize size, int hashMask) {
-        this.window = new Window(head, size, hashMask);
+    Sequencer(Window window, RuleSet rules, RuleActivity activity) {
+        this.window = window;
+        this.rules = rules;
+        this.activity = activity;
     }
 
     /** The answers to a group that is doomed or a repeat. Any replica can give them, from its committed prefix alone. */
     public static List<AppendResult> turnAway(Findings findings) {
-        check(findings.isDoomed() || findings.isRepeat(), "only the leader may accept an append");
-        return new Sequencer(findings.asOf(), WindowSize.SMALLEST)
+        check(findings.isDoomed() || findings.isRepeat(), "only the leader may accept or decline an append");
+        var nothingFollows = new Window(findings.asOf(), findings.closedKeys(), WindowSize.SMALLEST, ~0);
+        return new Sequencer(nothingFollows, RuleSet.EMPTY, RuleActivity.UNUSED)
                 .admit(findings)
                 .answers();
     }
@@ -45,9 +57,14 @@ public final class Sequencer {
         return window.tip();
     }
 
-    /** Findings must reach this far to be admitted, or they would leave events unchecked. */
-    public long windowStart() {
-        return window.start();
+    /** In force at the tip. */
+    public RuleSet rules() {
+        return rules;
+    }
+
+    /** The caller records the change in the log, before anything that is admitted afterwards can commit. */
+    public void changeRules(RuleSet changed) {
+        rules = changed;
     }
 
     /** False while the index is too far behind. Appends then wait, because the window may forget nothing. */
@@ -55,16 +72,17 @@ public final class Sequencer {
         return window.hasRoom();
     }
 
-    public void onIndexed(long position) {
-        window.forgetThrough(position);
+    public void onIndexed(long position, long closedKeys) {
+        window.forgetThrough(position, closedKeys);
+    }
+
+    /** False if the findings must first be advanced: they end before the window begins, or lack a balance that a new rule needs. */
+    public boolean canAdmit(Findings findings) {
+        return window.meets(findings.asOf(), findings.closedKeys()) && findings.cover(rules);
     }
 
     public Verdict admit(Findings findings) {
-        check(
-                findings.asOf() >= window.start(),
-                "findings end at %d, before the window at %d",
-                findings.asOf(),
-                window.start());
+        check(canAdmit(findings), "the findings would leave something unchecked");
         check(
                 findings.asOf() <= window.tip(),
                 "findings end at %d, beyond the tip at %d",
@@ -77,18 +95,26 @@ public final class Sequencer {
         Footprint[] members = findings.footprints();
         AppendResult[] answers = new AppendResult[members.length];
         int accepted = 0;
+        boolean closesKey = false;
         long restsOn = 0;
         for (int member = 0; member < answers.length; member++) {
-            Committed earlier = earlier(findings, member);
-            BrokenClause broken = earlier == null && accepted == member ? brokenClause(findings, member) : null;
-            if (earlier != null) {
-                answers[member] = earlier;
-                restsOn = Math.max(restsOn, earlier.last().value());
+            if (findings.earlier(member) instanceof AppendResult indexed) {
+                answers[member] = indexed;
+            } else if (window.lookUp(members[member], findings.asOf(), findings.closedKeys()) instanceof AppendResult recent) {
+                answers[member] = recent;
+                restsOn = Math.max(restsOn, recent instanceof Committed done ? done.last().value() : Verdict.EVERYTHING);
             } else if (accepted < member) {
                 answers[member] = new Conflict(new FailedMember(accepted));
-            } else if (broken != null) {
+            } else if (brokenClause(findings, member) instanceof BrokenClause broken) {
                 answers[member] = new Conflict(broken);
                 restsOn = Math.max(restsOn, broken.position().value());
+            } else if (reasonToDecline(findings, member) instanceof Reason reason) {
+                var declined = new Declined(reason, Position.of(window.tip()), false);
+                answers[member] = declined;
+                Append append = findings.group().members().get(member);
+                closesKey = !append.neverSent();
+                if (closesKey) window.close(append.key(), declined.asDuplicate());
+                restsOn = Verdict.EVERYTHING;
             } else {
                 // Record the tags now, before the batch commits. The next buyer of this seat may be in the same
                 // batch, where the index cannot see this sale.
@@ -97,12 +123,7 @@ public final class Sequencer {
                 accepted++;
             }
         }
-        return new Verdict(List.of(answers), accepted, restsOn > findings.asOf() ? restsOn : 0);
-    }
-
-    private @Nullable Committed earlier(Findings findings, int member) {
-        Committed indexed = findings.earlier(member);
-        return indexed != null ? indexed : window.lookUp(findings.footprints()[member], findings.asOf());
+        return new Verdict(List.of(answers), accepted, closesKey, restsOn > findings.asOf() ? restsOn : 0);
     }
 
     private @Nullable BrokenClause brokenClause(Findings findings, int member) {
@@ -121,6 +142,21 @@ public final class Sequencer {
                     : window.exceeds(
                             clause.query(), Math.max(asOf, clause.after().value()), clause.tolerate() - tally.matches);
             if (position != 0) return new BrokenClause(firstNumber + i, Position.of(position));
+        }
+        return null;
+    }
+
+    private @Nullable Reason reasonToDecline(Findings findings, int member) {
+        if (findings.group().members().get(member).isAbandon()) return new Abandoned();
+        Balances balances = findings.balances(member);
+        for (int i = 0; i < balances.size(); i++) {
+            Balance balance = balances.get(i);
+            if (balance.allowsAtTip(window)) continue;
+            if (balance instanceof Balance.OfRule ofRule) activity.record(ofRule, balance.atTip(), true);
+            return balance.broken(balance.atTip());
+        }
+        for (int i = 0; i < balances.size(); i++) {
+            if (balances.get(i) instanceof Balance.OfRule passed) activity.record(passed, passed.atTip() + passed.change, false);
         }
         return null;
     }

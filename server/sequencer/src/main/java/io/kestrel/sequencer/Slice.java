@@ -1,5 +1,7 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -26,7 +28,12 @@ final class Slice {
         }
     }
 
+    /** In the names of {@link WindowSize}: an answer, its reason and an entry in a map. */
+    private static final int CLOSED_KEY_WEIGHT = 2;
+
     private final long first;
+    private final long closedBefore;
+    private final Map<String, Declined> closed = new HashMap<>();
 
     /** A tag's value is its event's offset. A key's is the complement of its append's last offset. */
     private final NameChains chains;
@@ -38,7 +45,8 @@ final class Slice {
     private int events;
     private long names;
 
-    Slice(long after, int expectedNames, int hashMask) {
+    Slice(long after, long closedBefore, int expectedNames, int hashMask) {
+this.closedBefore = closedBefore;
         this.first = after + 1;
         this.chains = new NameChains(expectedNames, hashMask);
     }
@@ -49,6 +57,16 @@ final class Slice {
 
     long names() {
         return names;
+    }
+
+    /** How many keys the log has closed by the end of this slice. */
+    long closedThrough() {
+        return closedBefore + closed.size();
+    }
+
+    void close(String key, Declined answer) {
+        closed.put(key, answer);
+        names += CLOSED_KEY_WEIGHT + Footprint.weigh(key) + Footprint.weigh(answer.tag());
     }
 
     Committed add(Footprint append) {
@@ -70,9 +88,9 @@ final class Slice {
         everything.add(events++);
     }
 
-    /** The positions of the append's key, marked as a duplicate. */
+    /** What became of the append's key, marked as a duplicate. */
     @Nullable
-    Committed lookUp(Footprint append) {
+    AppendResult lookUp(Footprint append) {
         for (int entry = chains.newest(append.keyHash); entry != NameChains.NONE; entry = chains.previous(entry)) {
             if (chains.value(entry) >= 0 || !chains.name(entry).equals(append.key())) continue;
             int lastOffset = ~chains.value(entry);
@@ -81,7 +99,7 @@ final class Slice {
                     Position.of(first + lastOffset),
                     true);
         }
-        return null;
+        return closed.isEmpty() ? null : closed.get(append.key());
     }
 
     /** False only if no event after position {@code after} has a tag with this hash. */
@@ -92,6 +110,7 @@ final class Slice {
 
     /** The matches after position {@code after}, which must lie before this slice's end. */
     Found find(Query query, long after) {
+        if (events == 0) return Found.NOTHING;
         int from = (int) Math.max(0, after + 1 - first);
         if (query.matchesEverything()) return new Found(events - from, last());
 
@@ -109,7 +128,20 @@ final class Slice {
         return matches.isEmpty() ? Found.NOTHING : new Found(matches.cardinality(), first + matches.length() - 1);
     }
 
-    /** The shape of a limit. In a rush thousands of its events are in flight, and each buyer needs their count. */
+    /** In a rush thousands of a hot tag's events are in flight, and each buyer needs their count. So none is looked at. */
+    int balance(String tag, List<String> taken, List<String> returned, long after) {
+        int from = (int) Math.max(0, after + 1 - first);
+        return tagged(tag) instanceof Postings postings ? count(postings, taken, from) - count(postings, returned, from) : 0;
+    }
+
+    private static int count(Postings postings, List<String> types, int from) {
+        int count = 0;
+        for (int i = 0; i < types.size(); i++) {
+            if (postings.ofType(types.get(i)) instanceof Postings typed) count += typed.countFrom(from);
+        }
+        return count;
+    }
+
     private Found countWithoutWalking(Query.Item item, int from) {
         Postings candidates = candidates(item);
         if (candidates == null || candidates.newest() < from) return Found.NOTHING;

@@ -1,30 +1,39 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The tags and keys of every event in {@code (start, tip]}, in slices so that forgetting costs nothing an event. */
-final class Window {
+/** The tags and keys of every event in {@code (start, tip]}, and the keys closed among them. It is in slices so that forgetting costs nothing an event. */
+final class Window implements EventCounts {
     private final WindowSize size;
     private final int hashMask;
     private final List<Slice> slices = new ArrayList<>();
     private long start;
     private long tip;
-    private long indexed;
+    // These count closed keys from the start of the log, as the two above count events.
+    private long closedAtStart;
+    private long closedAtTip;
+
+    private boolean allIndexed;
     private long names;
 
-    Window(long head, WindowSize size, int hashMask) {
+    Window(long head, long closedKeys, WindowSize size, int hashMask) {
+this.closedAtStart = closedKeys;
+this.closedAtTip = closedKeys;
         this.hashMask = hashMask;
         this.size = size;
         this.start = head;
         this.tip = head;
     }
 
-    long start() {
-        return start;
+    /** Whether nothing lies between findings that reach so far and this window. */
+    boolean meets(long position, long closedKeys) {
+        return position >= start && closedKeys >= closedAtStart;
     }
 
     long tip() {
@@ -33,15 +42,11 @@ final class Window {
 
     boolean hasRoom() {
         // With everything indexed there is nothing left to wait for, however small the window is.
-        return indexed >= tip || names < (long) size.keep() + size.most();
+        return allIndexed || names < (long) size.keep() + size.most();
     }
 
     Committed add(Footprint append) {
-        Slice slice = slices.isEmpty() ? null : slices.getLast();
-        if (slice == null || slice.names() >= size.slice()) {
-            slice = new Slice(tip, size.slice(), hashMask);
-            slices.addLast(slice);
-        }
+        Slice slice = sliceWithRoom();
         names -= slice.names();
         Committed positions = slice.add(append);
         names += slice.names();
@@ -49,26 +54,62 @@ final class Window {
         return positions;
     }
 
-    /** The index has everything through {@code position}, so the window may let it go. */
-    void forgetThrough(long position) {
-        indexed = position;
+    void close(String key, Declined answer) {
+        Slice slice = sliceWithRoom();
+        names -= slice.names();
+        slice.close(key, answer);
+        names += slice.names();
+        closedAtTip = slice.closedThrough();
+    }
+
+    private Slice sliceWithRoom() {
+        allIndexed = false;
+        if (slices.isEmpty() || slices.getLast().names() >= size.slice())
+            slices.addLast(new Slice(tip, closedAtTip, size.slice(), hashMask));
+        return slices.getLast();
+    }
+
+    /** The index has everything through {@code position}, and so many closed keys, so the window may let those go. */
+    void forgetThrough(long position, long closedKeys) {
+        allIndexed = position >= tip && closedKeys >= closedAtTip;
         while (!slices.isEmpty()
                 && slices.getFirst() instanceof Slice oldest
-                && oldest.last() <= position
+                && oldest.last() <= position && oldest.closedThrough() <= closedKeys
                 && names - oldest.names() >= size.keep()) {
             slices.removeFirst();
             names -= oldest.names();
             start = oldest.last();
+closedAtStart = oldest.closedThrough();
         }
     }
 
-    /** The positions of the append's key, marked as a duplicate. It may overlook a key that lies through {@code after}. */
+    /** What became of the append's key, marked as a duplicate. It may overlook what findings that reach so far would know. */
     @Nullable
-    Committed lookUp(Footprint append, long after) {
-        for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--) {
-            if (slices.get(i).lookUp(append) instanceof Committed earlier) return earlier;
+    AppendResult lookUp(Footprint append, long after, long closedAfter) {
+        for (int i = slices.size() - 1; i >= 0; i--) {
+            Slice slice = slices.get(i);
+            if (slice.last() <= after && slice.closedThrough() <= closedAfter) break;
+            if (slice.lookUp(append) instanceof AppendResult earlier) return earlier;
         }
         return null;
+    }
+
+    @Override
+    public long count(Query query, long after) {
+        long count = 0;
+        for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--)
+            count += slices.get(i).find(query, after).count();
+        return count;
+    }
+
+    @Override
+    public long balance(String tag, List<String> taken, List<String> returned, long after) {
+        int hash = Footprint.hash(tag);
+        long balance = 0;
+        for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--) {
+            if (slices.get(i).mayHaveTag(hash, after)) balance += slices.get(i).balance(tag, taken, returned, after);
+        }
+        return balance;
     }
 
     /** False only if no event after {@code after} matches any clause of the append. That is the usual case, and it takes no string to tell. */

@@ -1,5 +1,7 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Event;
@@ -16,6 +18,25 @@ import org.jspecify.annotations.Nullable;
 public final class PlainLog {
     private final List<Event> events = new ArrayList<>();
     private final Map<String, Committed> keys = new HashMap<>();
+
+    private final List<Map.Entry<String, Declined>> closed = new ArrayList<>();
+
+    public List<Event> events() {
+        return events;
+    }
+
+    public int closedKeys() {
+        return closed.size();
+    }
+
+    public void close(String key, Declined answer) {
+        closed.add(Map.entry(key, answer.asDuplicate()));
+    }
+
+    public void truncateAfter(long position, int closedKeys) {
+        truncateAfter(position);
+        closed.subList(closedKeys, closed.size()).clear();
+    }
 
     public long head() {
         return events.size();
@@ -42,7 +63,24 @@ public final class PlainLog {
     }
 
     public History asOf(long head) {
+        return asOf(head, closed.size());
+    }
+
+    public History asOf(long head, int closedKeys) {
         return new History() {
+            @Override
+            public long closedKeys() {
+                return closedKeys;
+            }
+
+            @Override
+            public long balance(String tag, List<String> taken, List<String> returned, long after) {
+                return matches(Query.tagged(tag), after, head)
+                        .mapToObj(position -> event(position).type())
+                        .mapToLong(type -> (taken.contains(type) ? 1 : 0) - (returned.contains(type) ? 1 : 0))
+                        .sum();
+            }
+
             @Override
             public long head() {
                 return head;
@@ -59,7 +97,8 @@ public final class PlainLog {
             }
 
             @Override
-            public @Nullable Committed lookUp(String key) {
+            public @Nullable AppendResult lookUp(String key) {
+for (Map.Entry<String, Declined> entry : closed.subList(0, closedKeys)) { if (entry.getKey().equals(key)) return entry.getValue(); }
                 return keys.get(key) instanceof Committed known && known.last().value() <= head ? known : null;
             }
         };

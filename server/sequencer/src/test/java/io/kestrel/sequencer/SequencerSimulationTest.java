@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.RuleSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -70,7 +71,7 @@ class SequencerSimulationTest {
             this.seen = seen;
             this.window = new WindowSize(1 + random.nextInt(40), random.nextInt(20), 1 + random.nextInt(120));
             this.hashMask = hashMask;
-            this.sequencer = new Sequencer(0, window, hashMask);
+            this.sequencer = new Sequencer(new Window(0, 0, window, hashMask), RuleSet.EMPTY, new RuleActivity());
         }
 
         void run() {
@@ -94,12 +95,12 @@ class SequencerSimulationTest {
         }
 
         private void sequence() {
-            sequencer.onIndexed(indexed);
+            sequencer.onIndexed(indexed, 0);
             if (!sequencer.hasRoom()) seen.add("full");
             if (resolved.isEmpty() || !sequencer.hasRoom()) return;
 
             Findings findings = resolved.remove(random.nextInt(resolved.size()));
-            if (findings.asOf() < sequencer.windowStart()) {
+            if (!sequencer.canAdmit(findings)) {
                 seen.add("outrun");
                 resolved.add(findings.advance(log.asOf(indexed)));
                 return;
@@ -112,7 +113,7 @@ class SequencerSimulationTest {
         private void loseWhatIsInFlight() {
             log.truncateAfter(committed);
             groupEnds.removeIf(end -> end > committed);
-            sequencer = new Sequencer(committed, window, hashMask);
+            sequencer = new Sequencer(new Window(committed, 0, window, hashMask), RuleSet.EMPTY, new RuleActivity());
         }
 
         private void judge(Findings findings, Verdict verdict) {

@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.RuleSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +27,7 @@ class SequencerTest {
     private static final Query PROMO = Query.typeAndTags("Used", "promo:X");
 
     private final PlainLog index = new PlainLog();
-    private final Sequencer sequencer = new Sequencer(0, WindowSize.of(1024));
+    private final Sequencer sequencer = sequencer(WindowSize.of(1024));
 
     @Test
     void aSeatIsSoldOnceThoughTheIndexHasSeenNeitherBuyer() {
@@ -79,15 +80,15 @@ class SequencerTest {
 
     @Test
     void theWindowFillsRatherThanForgetWhatTheIndexLacks() {
-        Sequencer small = new Sequencer(0, WindowSize.of(16));
+        Sequencer small = sequencer(WindowSize.of(16));
         while (small.hasRoom()) small.admit(new Findings(Group.of(Append.of(Event.of("Seen", "fan:ada")))));
-        assertThat(small.windowStart()).isZero();
+        assertThat(small.canAdmit(new Findings(Group.of(buy("seat:A1"))))).isTrue();
 
-        small.onIndexed(small.tip());
+        small.onIndexed(small.tip(), 0);
 
         assertThat(small.hasRoom()).isTrue();
         assertThatThrownBy(() -> small.admit(new Findings(Group.of(buy("seat:A1")))))
-                .hasMessageContaining("before the window");
+                .hasMessageContaining("unchecked");
     }
 
     @Test
@@ -98,7 +99,7 @@ class SequencerTest {
 
     @Test
     void clausesOnSeveralBusyTagsAreCountedExactlyWithoutLookingAtEachEvent() {
-        Sequencer large = new Sequencer(0, WindowSize.of(1 << 18));
+        Sequencer large = sequencer(WindowSize.of(1 << 18));
         Query both = Query.tagged("odd", "even");
         List<Event> events = IntStream.range(0, 10_000)
                 .mapToObj(i ->
@@ -122,7 +123,7 @@ class SequencerTest {
 
     @Test
     void severalTagsAreStillCountedExactlyAsTheirEventsKeepComing() {
-        Sequencer large = new Sequencer(0, WindowSize.of(1 << 18));
+        Sequencer large = sequencer(WindowSize.of(1 << 18));
         Clause fifty = new Clause(Query.typeAndTags("Used", "promo:X", "show:1"), Position.START, 49);
         int sold = 0;
         for (int buyer = 0; buyer < 100; buyer++) {
@@ -132,6 +133,10 @@ class SequencerTest {
             sold += large.admit(new Findings(Group.of(sale))).accepted();
         }
         assertThat(sold).isEqualTo(50);
+    }
+
+    private static Sequencer sequencer(WindowSize size) {
+        return new Sequencer(new PlainLog().asOf(0), RuleSet.EMPTY, size, new RuleActivity());
     }
 
     private Verdict admit(Group group) {

@@ -1,5 +1,6 @@
 package io.kestrel.cli.backup;
 
+import java.nio.ByteBuffer;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.BatchPage;
 import io.kestrel.cli.common.CommandFailure;
@@ -43,7 +44,7 @@ final class BatchSource implements AutoCloseable {
         for (int tries = 1; ; tries++) {
             NodeHandle node = nodes.get(current);
             try {
-                BatchPage page = node.admin(ATTEMPT).batchesAfter(history, Position.of(head.position()), head.timestampMillis(), fresh);
+                BatchPage page = node.admin(ATTEMPT).batchesAfter(history, head.writeTo(ByteBuffer.allocate(ChainHead.BYTES)).array(), fresh);
 if (mustFollow && page.batches().isEmpty()) throw new UnavailableException("it has not come so far", BETWEEN_TRIES);
 return new Page(page.batches().stream().map(Batch::parse).toList(), page.headHash());
             } catch (UnavailableException | MalformedBatchException e) {

@@ -62,7 +62,7 @@ final class AdminService {
 FromWire.requireKnownFields(request);
         admission.requireHistory(FromWire.uuid("history", request.getHistory()));
         if (request.getFresh()) call.snapshot(Consistency.FRESH);
-        BatchPage found = admin.batchesAfter(FromWire.position("after_position", request.getAfterPosition()), request.getAfterTimestampMillis());
+        BatchPage found = admin.batchesAfter(request.getAfter().toByteArray());
         var page = AdminWire.BatchPage.newBuilder().setHeadHash(found.headHash());
         for (byte[] batch : found.batches())
             page.addBatches(UnsafeByteOperations.unsafeWrap(batch));

@@ -24,8 +24,8 @@ public interface IndexView {
     /** The positions of the first {@code limit} matches in the range; of the last, newest first, if backwards. */
     long[] find(Query query, long after, long through, boolean backwards, int limit);
 
-    /** The events with this tag and a type in {@code taken}, less those with one in {@code returned}. It walks none of them. */
-    long balance(String tag, List<String> taken, List<String> returned);
+    /** The events after {@code after} with this tag and a type in {@code taken}, less those with one in {@code returned}. It walks none of them. */
+    long balance(String tag, List<String> taken, List<String> returned, long after);
 
     /** The first {@code limit} tags with this prefix that come after {@code after}. Some may have no event through the head. */
     List<String> tags(String prefix, String after, int limit);

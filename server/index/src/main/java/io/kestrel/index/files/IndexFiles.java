@@ -165,7 +165,7 @@ public final class IndexFiles {
     }
 
     /** The names of the next few tags and types. */
-    List<byte[]> termsFrom(byte[] first, int limit) {
+    public List<byte[]> termsFrom(byte[] first, int limit) {
         return database.scan(first, Cache.SPARE, terms -> {
             List<byte[]> names = new ArrayList<>();
             for (; names.size() < limit && terms.key() instanceof byte[] name && name[0] <= Name.TYPE; terms.next())

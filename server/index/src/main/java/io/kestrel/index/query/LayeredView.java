@@ -43,8 +43,8 @@ public record LayeredView(IndexHead end, long originPosition, MemtableList memor
     }
 
     @Override
-    public long balance(String tag, List<String> taken, List<String> returned) {
-        QueryEvaluation evaluation = evaluation(0, head(), false);
+    public long balance(String tag, List<String> taken, List<String> returned, long after) {
+        QueryEvaluation evaluation = evaluation(after, head(), false);
         return evaluation == null ? 0 : evaluation.balance(tag, taken, returned);
     }
 

@@ -25,33 +25,23 @@ final class TermHistory {
     }
 
     long count(TypeFilter types, long after, long through) {
-        long count = 0;
+        return balance(types, TypeFilter.NONE, after, through);
+    }
+
+    /** One count less another, for the price of one look-up in the files and in each memtable. */
+    long balance(TypeFilter plus, TypeFilter minus, long after, long through) {
+        long balance = 0;
         long split = after;
         if (after < layers.memoryStart()) {
             split = Math.min(through, tailFor(through).completeThrough());
-            count = rankInFiles(split, types) - rankInFiles(after, types);
+            balance = rankInFiles(split, plus, minus) - rankInFiles(after, plus, minus);
         }
-        if (split >= through) return count;
-        for (int index = layers.memtableAt(split + 1);
-                index < layers.memtables().size();
-                index++) {
-            Memtable memtable = layers.memtables().get(index);
-            if (memtable.after >= through) break;
-            count += memtable.count(term, types, split, through);
-        }
-        return count;
-    }
-
-    /** Two counts from the start of the log, for the price of one look-up in the files and in each memtable. */
-    long balance(TypeFilter taken, TypeFilter returned, long through) {
-        long split = Math.min(through, tailFor(through).completeThrough());
-        long balance = rankInFiles(split, taken) - rankInFiles(split, returned);
         if (split >= through) return balance;
         for (int index = layers.memtableAt(split + 1); index < layers.memtables().size(); index++) {
             Memtable memtable = layers.memtables().get(index);
             if (memtable.after >= through) break;
             int number = memtable.terms.find(term);
-            balance += memtable.count(number, taken, split, through) - memtable.count(number, returned, split, through);
+            balance += memtable.count(number, plus, split, through) - memtable.count(number, minus, split, through);
         }
         return balance;
     }
@@ -71,8 +61,10 @@ final class TermHistory {
                 : run.through();
     }
 
-    private long rankInFiles(long position, TypeFilter types) {
-        return position == 0 ? 0 : blockAt(position).rank(position, types);
+    private long rankInFiles(long position, TypeFilter plus, TypeFilter minus) {
+        if (position == 0) return 0;
+        PostingBlock block = blockAt(position);
+        return block.rank(position, plus) - block.rank(position, minus);
     }
 
     private PostingBlock blockAt(long position) {

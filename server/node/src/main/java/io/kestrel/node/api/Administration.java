@@ -47,11 +47,11 @@ public interface Administration {
     CompletableFuture<Verification> verify();
 
     /**
-     * About a megabyte of committed batches as the log holds them, after the one with this end and time. Blocks.
+     * About a megabyte of committed batches as the log holds them, after this encoded head. Blocks.
      *
      * @throws UnavailableException if this node is not ready, has not come so far, or finds its copy damaged
      */
-    BatchPage batchesAfter(Position position, long timestampMillis);
+    BatchPage batchesAfter(byte[] head);
 
     /** This node's status, and then that of each other member that answers within a moment. It never fails. */
     CompletableFuture<List<NodeStatus>> survey();

@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -39,11 +40,12 @@ final class Answers {
         this.executor = executor;
     }
 
-    void give(List<Round.Decided> decided) {
+    /** @param withOwnBatch whether a batch that was sealed after these requests arrived has committed, which shows that nothing had overtaken the sequencer */
+    void give(List<Round.Decided> decided, boolean withOwnBatch) {
         executor.execute(() -> {
             List<Round.Decided> losers = new ArrayList<>();
             for (Round.Decided one : decided) {
-                if (lostOutright(one.verdict())) losers.add(one);
+                if (!withOwnBatch && lostOutright(one.verdict())) losers.add(one);
                 else give(one);
             }
             if (!losers.isEmpty()) giveIfStillLeading(losers);
@@ -53,6 +55,7 @@ final class Answers {
     /**
      * A Conflict also says that the key is unused, and no commit of its own shows that this node still leads. If it has
      * been deposed, its successor may have acknowledged that key, under another condition, before this request was sent.
+     * A Declined that is not recorded says the same, and that a balance was so during the call.
      */
     private void giveIfStillLeading(List<Round.Decided> losers) {
         consensus
@@ -72,7 +75,7 @@ final class Answers {
     }
 
     void give(PendingAppend pending, List<AppendResult> answers, int accepted) {
-        if (accepted == answers.size()) {
+        if (accepted == answers.size() || (answers.size() == 1 && answers.getFirst() instanceof Declined)) {
             pending.complete(answers);
         } else if (answers.stream().noneMatch(Answers::isDuplicate)) {
             turns.answer(pending, answers);
@@ -90,7 +93,7 @@ final class Answers {
         List<AppendResult> compared = new ArrayList<>(answers);
         for (int member = 0; member < answers.size(); member++) {
             if (answers.get(member) instanceof Committed earlier
-                    && earlier.duplicate()
+                    && earlier.duplicate() && !group.members().get(member).isAbandon()
                     && !holds(earlier, group.members().get(member).events())) {
                 String message =
                         "was committed at positions %s to %s with different events. Use a new key for a new append.";
@@ -113,7 +116,10 @@ final class Answers {
     }
 
     private static boolean lostOutright(Verdict verdict) {
-        return verdict.accepted() == 0 && verdict.answers().stream().anyMatch(AppendResult.Conflict.class::isInstance);
+        for (AppendResult answer : verdict.answers()) {
+            if (answer instanceof AppendResult.Conflict || (answer instanceof Declined declined && !declined.duplicate())) return true;
+        }
+        return false;
     }
 
     private static boolean isDuplicate(AppendResult answer) {

@@ -1,5 +1,10 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.model.Position;
+import io.kestrel.model.RuleSet;
+import io.kestrel.model.RuleChange;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.ChainHead;
@@ -21,6 +26,9 @@ import java.util.function.Consumer;
 
 /** Accepts appends, and joins the steps of the commit path. See the package's description for their order. */
 public final class Appends implements AutoCloseable {
+    private static final int RULES_SHOWN = 50;
+    private static final int HOT_TAGS_SHOWN = 5;
+
     private final Readiness readiness;
     private final BooleanSupplier diskHasRoom;
     private final Workers workers;
@@ -64,14 +72,34 @@ public final class Appends implements AutoCloseable {
         Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines());
         this.doorman = new Doorman(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
-        forwarder.serve(PeerServices.RELAYED_APPEND, (group, caller) -> accept(group, caller, forwarder::forward));
+        forwarder.serve(PeerServices.RELAYED_APPEND, pending -> accept(pending, forwarder::forward));
         forwarder.serve(
                 PeerServices.APPEND,
-                (group, caller) -> accept(group, caller, pending -> pending.giveUp(Unavailable.noLeader())));
+                pending -> accept(pending, _ -> pending.giveUp(Unavailable.noLeader())));
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
-        return accept(group, caller, doorman::screen);
+        return accept(new PendingAppend(group, caller), doorman::screen);
+    }
+
+    /** Gives the position after which the change holds. */
+    public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
+        return accept(new PendingAppend(change, caller), doorman::screen).thenApply(answers -> switch (answers.getFirst()) {
+            case AppendResult.Declined keyClosed -> keyClosed.position();
+            case AppendResult.Refused refused -> throw new UnavailableException(refused.reason(), refused.retryAfter());
+            case AppendResult.Unknown unknown -> throw new UnavailableException("the rule may or may not change: " + unknown.reason(), Unavailable.leaderChanged().retryAfter());
+            case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
+            case AppendResult.Committed _, AppendResult.Conflict _ -> throw InvalidRequestException.malformed("key", "is in use; choose another");
+        });
+    }
+
+    /** The number of rules, and what those that this node has applied as the leader have been doing. */
+    public Map<String, Object> ruleDetails(RuleSet rules) {
+        List<Map<String, Object>> active = commitLoop.ruleActivity().report(rules, RULES_SHOWN, HOT_TAGS_SHOWN).stream()
+                .map(rule -> Map.<String, Object>of("name", rule.name(), "declined", rule.declined(), "hotTags", rule.hotTags().stream()
+                        .map(hot -> Map.of("tag", hot.tag(), "balance", hot.balance(), "atMost", hot.atMost())).toList()))
+                .toList();
+        return Map.of("count", rules.size(), "active", active);
     }
 
     public void onLeaderStart(long term) {
@@ -104,8 +132,7 @@ public final class Appends implements AutoCloseable {
     }
 
     private CompletableFuture<List<AppendResult>> accept(
-            Group group, Caller caller, Consumer<PendingAppend> ifNotLeading) {
-        PendingAppend pending = new PendingAppend(group, caller);
+            PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
         if (!readiness.isReady()) {
             pending.giveUp(readiness.refusal());
         } else if (!admission.admit(pending)) {
@@ -119,8 +146,8 @@ public final class Appends implements AutoCloseable {
         return pending.answer;
     }
 
-    private void resolveAgain(PendingAppend pending, long windowStart) {
-        resolver.resolveAgain(pending, windowStart);
+    private void resolveAgain(PendingAppend pending) {
+        resolver.resolveAgain(pending);
     }
 
     @Override

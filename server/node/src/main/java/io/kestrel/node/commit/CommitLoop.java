@@ -1,5 +1,13 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Limits;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleSet;
+import io.kestrel.sequencer.Sequencer;
+import io.kestrel.sequencer.RuleActivity;
+import io.kestrel.index.api.IndexView;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
@@ -41,11 +49,13 @@ final class CommitLoop implements AutoCloseable {
     private final IndexedLog indexed;
     private final InstantSource clock;
     private final Answers answers;
-    private final ObjLongConsumer<PendingAppend> resolveAgain;
+    private final Consumer<PendingAppend> resolveAgain;
     private final Epochs epochs;
     private final Loop loop;
     private final AtomicLong rounds = new AtomicLong();
+    private final RuleActivity ruleActivity = new RuleActivity();
     private volatile boolean pipelineFull;
+    private volatile @Nullable RuleSet sequencerRules;
 
     CommitLoop(
             CommitTuning tuning,
@@ -54,7 +64,7 @@ final class CommitLoop implements AutoCloseable {
             IndexedLog indexed,
             InstantSource clock,
             Answers answers,
-            ObjLongConsumer<PendingAppend> resolveAgain,
+            Consumer<PendingAppend> resolveAgain,
             Deadlines deadlines,
             Consumer<Throwable> onFatal) {
         this.tuning = tuning;
@@ -65,7 +75,7 @@ final class CommitLoop implements AutoCloseable {
         this.answers = answers;
         this.resolveAgain = resolveAgain;
         this.loop = new Loop("commit", this::turn, onFatal);
-        this.epochs = new Epochs(consensus, applied, tuning.window(), answers, deadlines, loop::wake);
+        this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
         loop.start();
     }
 
@@ -90,6 +100,15 @@ final class CommitLoop implements AutoCloseable {
         return rounds.get();
     }
 
+    /** The rules that the next append will probably be judged by. The sequencer has a change before the index does. */
+    RuleSet rules(IndexView view) {
+        return sequencerRules instanceof RuleSet rules ? rules : view.end().rules();
+    }
+
+    RuleActivity ruleActivity() {
+        return ruleActivity;
+    }
+
     void offer(PendingAppend resolved) {
         inboxBytes.addAndGet(resolved.weightBytes);
         inbox.add(resolved);
@@ -108,69 +127,80 @@ final class CommitLoop implements AutoCloseable {
         Epoch epoch = epochs.current();
         if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseAll();
 
-        epoch.sequencer.onIndexed(indexed.head());
-        if (!epoch.sequencer.hasRoom() || applied.isWaitingForDisk()) return STALLED_NANOS;
+        if (!(indexed.current() instanceof IndexView view)
+                || !(epoch.sequencer(view, tuning.window(), ruleActivity) instanceof Sequencer sequencer))
+            return STALLED_NANOS;
+        sequencer.onIndexed(view.head(), view.end().closedKeys());
+        if (!sequencer.hasRoom() || applied.isWaitingForDisk()) return STALLED_NANOS;
         pipelineFull = true;
         if (epoch.inFlight.size() >= tuning.batchesInFlight()) return STALLED_NANOS;
         pipelineFull = false;
 
         long beganNanos = System.nanoTime();
-        long tipBefore = epoch.sequencer.tip();
-        boolean filled = sequence(epoch);
+        long tipBefore = sequencer.tip();
+        boolean filled = sequence(epoch, sequencer);
+        long intervalNanos = tuning.batchInterval().toNanos() * (sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
         rounds.incrementAndGet();
-        long intervalNanos =
-                tuning.batchInterval().toNanos() * (epoch.sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
         // A batch costs the same hand-offs and syncs whatever its size, so under load it pays to let the next one
         // gather.
         return filled ? Loop.AGAIN : Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - beganNanos));
     }
 
     /** Returns whether the batch was full. */
-    private boolean sequence(Epoch epoch) {
-        List<EncodedAppend> accepted = new ArrayList<>();
+    private boolean sequence(Epoch epoch, Sequencer sequencer) {
+        var draft = new BatchDraft();
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
-        while (bytes < tuning.batchBytes() && epoch.sequencer.hasRoom() && take() instanceof PendingAppend pending) {
+        while (bytes < tuning.batchBytes() && sequencer.hasRoom() && take() instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
-            Verdict verdict = judge(epoch, pending);
+            Verdict verdict = judge(sequencer, pending);
             if (verdict == null) continue;
-            for (int member = 0; member < verdict.accepted(); member++) accepted.add(pending.encoded(member));
+            draft.add(pending, verdict, sequencer);
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
                     .add(new Round.Decided(pending, verdict, epoch.term));
         }
-        if (!certain.isEmpty()) answers.give(certain);
-        if (!provisional.isEmpty()) propose(epoch, accepted, provisional);
+        sequencerRules = sequencer.rules();
+        if (!certain.isEmpty()) answers.give(certain, false);
+        if (!provisional.isEmpty()) propose(epoch, sequencer, draft, provisional);
         return bytes >= tuning.batchBytes();
     }
 
-    private @Nullable Verdict judge(Epoch epoch, PendingAppend pending) {
-        long asOf = pending.findings.asOf();
-        if (asOf < epoch.sequencer.windowStart()) {
-            resolveAgain.accept(pending, epoch.sequencer.windowStart());
-            return null;
-        }
-        if (asOf > epoch.sequencer.tip()) {
+    private @Nullable Verdict judge(Sequencer sequencer, PendingAppend pending) {
+        if (pending.findings.asOf() > sequencer.tip()) {
             // The index holds events that this epoch never saw, so it has ended or is about to.
             pending.giveUp(Unavailable.leaderChanged());
-            return null;
+        } else if (pending.mayCloseKey && consensus.writableFormat() < EntryFormat.CONTROL_RECORDS) {
+            pending.giveUp(Unavailable.notUpgraded());
+        } else if (pending.ruleChange instanceof RuleChange change && isOneTooMany(change, sequencer.rules())) {
+            pending.complete(List.of(new Invalid(
+                    Invalid.Kind.TOO_LARGE, "name", "a cluster may have " + Limits.RULES + " rules; remove some first")));
+        } else if (!sequencer.canAdmit(pending.findings)) {
+            sequencerRules = sequencer.rules();
+            resolveAgain.accept(pending);
+        } else if (pending.letGo()) {
+            return sequencer.admit(pending.findings);
         }
-        return pending.letGo() ? epoch.sequencer.admit(pending.findings) : null;
+        return null;
     }
 
-    private void propose(Epoch epoch, List<EncodedAppend> accepted, List<Round.Decided> decided) {
-        if (accepted.isEmpty()) {
-            epoch.inFlight.add(new Round(epoch.tip, decided));
+    private static boolean isOneTooMany(RuleChange change, RuleSet rules) {
+        return change.rule() != null && rules.size() >= Limits.RULES && rules.named(change.name()) == null;
+    }
+
+    private void propose(Epoch epoch, Sequencer sequencer, BatchDraft draft, List<Round.Decided> decided) {
+        if (draft.isEmpty()) {
+            epoch.inFlight.add(new Round(epoch.tip, false, decided));
             return;
         }
-        Batch batch = Batch.seal(epoch.tip, epoch.term, clock.millis(), accepted);
+        Batch batch = Batch.seal(epoch.tip, epoch.term, clock.millis(), draft.appends, draft.records);
         epoch.tip = batch.head();
         check(
-                epoch.tip.position() == epoch.sequencer.tip(),
+                epoch.tip.position() == sequencer.tip(),
                 "sealed through %d but sequenced through %d",
                 epoch.tip.position(),
-                epoch.sequencer.tip());
-        if (epoch.inFlight.add(new Round(epoch.tip, decided)))
+                sequencer.tip());
+        if (epoch.inFlight.add(new Round(epoch.tip, true, decided)))
             consensus.propose(epoch.term, batch.bytes(), () -> epochs.restart(epoch));
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.node.read.FreshHead;
@@ -50,7 +51,7 @@ final class Doorman {
         readIndex
                 .get(pending.caller)
                 .thenCompose(head ->
-                        indexed.reach(head.position(), pending.giveUpNanos()).thenApply(_ -> turnAway(pending, head)))
+                        indexed.reach(head.position(), head.timestampMillis(), pending.giveUpNanos()).thenApply(_ -> turnAway(pending, head)))
                 .whenComplete((turnedAway, _) -> {
                     if (!Boolean.TRUE.equals(turnedAway)) toLeader.accept(pending);
                 });
@@ -59,10 +60,11 @@ final class Doorman {
     /** Looks only in memory. A look at the disk would be wasted on the many appends that are not doomed. */
     private boolean isDoomed(PendingAppend pending) {
         try {
-            IndexView view = indexed.view();
-            if (!Resolver.needsOnlyMemory(pending, view)) return false;
-            Findings findings = Resolver.advanceBriefly(pending, view);
+            if (!Resolver.isSmall(pending)) return false;
+            Findings findings = Resolver.briefly(indexed.view(), pending.findings::advance);
             return findings.isDoomed() && findings.furthestAfter() <= findings.asOf();
+        } catch (OutOfTimeException needsTheDisk) {
+            return false;
         } catch (RuntimeException failure) {
             failures.explain(failure);
             return false;

@@ -1,5 +1,9 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.sequencer.RuleActivity;
+import io.kestrel.index.api.IndexView;
+import org.jspecify.annotations.Nullable;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.WindowSize;
@@ -10,14 +14,21 @@ import io.kestrel.sequencer.WindowSize;
  */
 final class Epoch {
     final long term;
-    final Sequencer sequencer;
     final InFlight inFlight;
     ChainHead tip;
+    private @Nullable Sequencer sequencer;
 
-    Epoch(long term, ChainHead applied, WindowSize window, Answers answers) {
+    Epoch(long term, ChainHead applied, Answers answers) {
         this.term = term;
-        this.sequencer = new Sequencer(applied.position(), window);
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
+    }
+
+    /** Null until the index has reached the place where this epoch begins: only it knows the rules that are in force there. */
+    @Nullable
+    Sequencer sequencer(IndexView view, WindowSize window, RuleActivity activity) {
+        if (sequencer == null && view.end().chain().equals(tip))
+            sequencer = new Sequencer(new IndexHistory(view), view.end().rules(), window, activity);
+        return sequencer;
     }
 }

@@ -21,7 +21,6 @@ final class Epochs {
 
     private final Consensus consensus;
     private final AppliedLog applied;
-    private final WindowSize window;
     private final Answers answers;
     private final Deadlines deadlines;
     private final Runnable onChange;
@@ -32,13 +31,11 @@ final class Epochs {
     Epochs(
             Consensus consensus,
             AppliedLog applied,
-            WindowSize window,
             Answers answers,
             Deadlines deadlines,
             Runnable onChange) {
         this.consensus = consensus;
         this.applied = applied;
-        this.window = window;
         this.answers = answers;
         this.deadlines = deadlines;
         this.onChange = onChange;
@@ -91,7 +88,7 @@ final class Epochs {
     /** Should a straggler still slip in behind this, the new epoch's batches do not chain, and it restarts in turn. */
     private synchronized void begin(long term) {
         if (leadingTerm != term || current != null) return;
-        current = new Epoch(term, applied.head(), window, answers);
+        current = new Epoch(term, applied.head(), answers);
         onChange.run();
     }
 

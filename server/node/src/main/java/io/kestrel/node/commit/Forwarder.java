@@ -1,5 +1,10 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.RuleWire;
+import io.kestrel.model.RuleChange;
+import com.google.protobuf.Message;
+import java.util.function.Function;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerCallException;
@@ -27,7 +32,9 @@ import java.util.function.BiFunction;
 
 /** Carries an append from a follower to the leader, or from a read replica to its parent. Calls that are ready together share a write. */
 final class Forwarder {
-    private static final int HEADER_BYTES = 2 * Long.BYTES;
+    private static final int HEADER_BYTES = 2 * Long.BYTES + 1;
+    private static final byte GROUP = 0;
+    private static final byte RULE_CHANGE = 1;
 
     private final Consensus consensus;
     private final PeerNetwork network;
@@ -51,7 +58,7 @@ final class Forwarder {
             return;
         }
         long nanosLeft = pending.giveUpNanos() - System.nanoTime();
-        byte[] request = encode(pending.group, pending.caller.client() ^ clientSalt, nanosLeft);
+        byte[] request = encode(pending, pending.caller.client() ^ clientSalt, nanosLeft);
         if (!pending.letGo()) return;
 
         int service = role == NodeStatus.Role.REPLICA ? PeerServices.RELAYED_APPEND : PeerServices.APPEND;
@@ -68,16 +75,17 @@ final class Forwarder {
     }
 
     /** The receiving side. */
-    void serve(int service, BiFunction<Group, Caller, CompletableFuture<List<AppendResult>>> appendHere) {
+    void serve(int service, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
         network.serve(service, request -> {
             ByteBuffer in = ByteBuffer.wrap(request);
             Caller caller = Caller.within(in.getLong(), Duration.ofNanos(in.getLong()));
             try {
-                Group group = FromWire.group(Wire.Group.parseFrom(in));
+                PendingAppend pending = in.get() == GROUP
+ ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
+ : new PendingAppend(RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in)), caller);
                 CompletableFuture<List<AppendResult>> answered = HeapLimits.hasRoomFor(request.length - HEADER_BYTES)
-                        ? appendHere.apply(group, caller)
-                        : CompletableFuture.completedFuture(
-                                group.answerAll(HeapLimits.tooSmall().asRefusal()));
+                        ? appendHere.apply(pending)
+                        : CompletableFuture.completedFuture( pending.group.answerAll(HeapLimits.tooSmall().asRefusal()));
                 return answered.thenApply(answers -> ToWire.groupResult(answers).toByteArray());
             } catch (InvalidProtocolBufferException malformed) {
                 return CompletableFuture.failedFuture(malformed);
@@ -85,10 +93,10 @@ final class Forwarder {
         });
     }
 
-    private static byte[] encode(Group group, long client, long nanosLeft) {
-        Wire.Group wire = ToWire.group(group);
+    private static byte[] encode(PendingAppend pending, long client, long nanosLeft) {
+        Message wire = pending.ruleChange instanceof RuleChange change ? RuleWire.toWire(change) : ToWire.group(pending.group);
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + wire.getSerializedSize());
-        return out.putLong(client).putLong(nanosLeft).put(wire.toByteArray()).array();
+        return out.putLong(client).putLong(nanosLeft).put(pending.ruleChange == null ? GROUP : RULE_CHANGE).put(wire.toByteArray()).array();
     }
 
     private static List<AppendResult> decodeAnswers(byte[] reply) {

@@ -31,7 +31,7 @@ final class InFlight {
     boolean add(Round round) {
         synchronized (this) {
             if (!abandoned) {
-                if (round.restsOn().equals(committed)) answers.give(round.decided());
+                if (round.restsOn().equals(committed)) answers.give(round.decided(), false);
                 else rounds.addLast(round);
                 size = rounds.size();
                 return true;
@@ -45,8 +45,10 @@ final class InFlight {
     synchronized boolean onApplied(ChainHead head) {
         if (rounds.isEmpty() || !rounds.getFirst().restsOn().equals(head)) return false;
         committed = head;
-        while (!rounds.isEmpty() && rounds.getFirst().restsOn().equals(head))
-            answers.give(rounds.removeFirst().decided());
+        while (!rounds.isEmpty() && rounds.getFirst().restsOn().equals(head)) {
+            Round round = rounds.removeFirst();
+            answers.give(round.decided(), round.hasBatch());
+        }
         size = rounds.size();
         return true;
     }

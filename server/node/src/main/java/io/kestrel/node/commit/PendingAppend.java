@@ -1,5 +1,7 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.Limit;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -27,6 +29,7 @@ final class PendingAppend implements Deadlines.Watched {
     /** The answer needs time to travel back. */
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final String RULE_KEY_PREFIX = "\0rule:";
     private static final int OVERHEAD_BYTES = 1024;
     private static final Runnable NOTHING = PendingAppend::nothing;
 
@@ -37,6 +40,12 @@ final class PendingAppend implements Deadlines.Watched {
     }
 
     final Group group;
+    /** Made if, and only if, this request is the one that closes its key. */
+    final @Nullable RuleChange ruleChange;
+
+    /** By anything but a rule. */
+    final boolean mayCloseKey;
+
     final Caller caller;
     final int weightBytes;
     final Findings findings;
@@ -51,6 +60,17 @@ final class PendingAppend implements Deadlines.Watched {
     private List<EncodedAppend> encoded = List.of();
 
     PendingAppend(Group group, Caller caller) {
+        this(group, null, caller);
+    }
+
+    /** A rule change closes a key of its own, so that no copy of it is applied again. */
+    PendingAppend(RuleChange change, Caller caller) {
+        this(Group.abandoning(RULE_KEY_PREFIX + change.key()), change, caller);
+    }
+
+    private PendingAppend(Group group, @Nullable RuleChange ruleChange, Caller caller) {
+        this.ruleChange = ruleChange;
+        this.mayCloseKey = mayCloseKey(group);
         this.group = group;
         this.caller = caller;
         this.findings = new Findings(group);
@@ -60,7 +80,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** Does the encoding ahead of the serial step. */
     void encode() {
-        if (!encoded.isEmpty()) return;
+        if (!encoded.isEmpty() || group.members().getFirst().isAbandon()) return;
         List<EncodedAppend> members = new ArrayList<>(group.members().size());
         for (Append member : group.members()) members.add(EncodedAppend.of(member.key(), member.events()));
         encoded = members;
@@ -133,11 +153,19 @@ final class PendingAppend implements Deadlines.Watched {
         };
     }
 
+    private static boolean mayCloseKey(Group group) {
+        for (int i = 0; i < group.members().size(); i++) {
+            if (group.members().get(i).isAbandon() || !group.members().get(i).limits().isEmpty()) return true;
+        }
+        return false;
+    }
+
     private static int weigh(Group group) {
         int bytes = weigh(group.shared());
         for (Append member : group.members()) {
             bytes += OVERHEAD_BYTES + weigh(member.condition());
             for (Event event : member.events()) bytes += weigh(event);
+            for (Limit limit : member.limits()) bytes += weigh(limit.taken()) + weigh(limit.returned());
         }
         return bytes;
     }
@@ -151,11 +179,15 @@ final class PendingAppend implements Deadlines.Watched {
 
     private static int weigh(Condition condition) {
         int bytes = 0;
-        for (Clause clause : condition.clauses()) {
-            for (Query.Item item : clause.query().items()) {
-                for (String name : item.tags()) bytes += 64 + name.length();
-                for (String name : item.types()) bytes += 64 + name.length();
-            }
+        for (Clause clause : condition.clauses()) bytes += weigh(clause.query());
+        return bytes;
+    }
+
+    private static int weigh(Query query) {
+        int bytes = 0;
+        for (Query.Item item : query.items()) {
+            for (String name : item.tags()) bytes += 64 + name.length();
+            for (String name : item.types()) bytes += 64 + name.length();
         }
         return bytes;
     }

@@ -1,5 +1,7 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.sequencer.History;
+import java.util.function.Function;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -19,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Asks the index about an append's keys and clauses. This is the only step of an append that may read the disk. */
+/** Asks the index about an append's keys, clauses and balances. This is the only step of an append that may read the disk. */
 final class Resolver {
     /** Larger appends go to the pool, so that they cannot hold up an event loop. */
     private static final int MOST_INLINE_BYTES = 16 << 10;
@@ -49,13 +51,12 @@ final class Resolver {
         this.commitLoop = commitLoop;
     }
 
-    /** Never blocks. A decision made from a recent read, with a new key, needs only memory and is done on the spot. */
+    /** Never blocks. Most appends need only memory, and are done on the spot. */
     void resolve(PendingAppend pending) {
         try {
             IndexView view = indexed.view();
-            if (!commitLoop.isBacklogged() && needsOnlyMemory(pending, view))
-                passOn(pending, advanceBriefly(pending, view), false);
-            else resolveInPool(pending, false);
+            if (commitLoop.isBacklogged() || !isSmall(pending)) resolveInPool(pending, false);
+            else passOn(pending, briefly(view, history -> pending.findings.advance(history, commitLoop.rules(view))), false);
         } catch (OutOfTimeException _) {
             resolveInPool(pending, false);
         } catch (RuntimeException failure) {
@@ -63,26 +64,19 @@ final class Resolver {
         }
     }
 
-    /** For findings that the window no longer reaches back to. */
-    void resolveAgain(PendingAppend pending, long windowStart) {
-        resolveAfter(reach(windowStart, pending), pending, false);
+    /** For findings that do not reach the sequencer's window, or were made under other rules. */
+    void resolveAgain(PendingAppend pending) {
+        resolveInPool(pending, false);
     }
 
-    static boolean needsOnlyMemory(PendingAppend pending, IndexView view) {
-        if (pending.weightBytes > MOST_INLINE_BYTES) return false;
-        for (int member = 0; member < pending.group.members().size(); member++) {
-            for (Clause clause : pending.group.clauses(member)) {
-                if (clause.after().value() < view.memoryStart()) return false;
-            }
-            if (view.keyMayBeOnDisk(pending.group.members().get(member).key())) return false;
-        }
-        return true;
+    static boolean isSmall(PendingAppend pending) {
+        return pending.weightBytes <= MOST_INLINE_BYTES;
     }
 
-    /** @throws OutOfTimeException if it would hold up the event loop, as a walk over much of the index's memory does */
-    static Findings advanceBriefly(PendingAppend pending, IndexView view) {
+    /** @throws OutOfTimeException if it would hold up the event loop, as a file or a walk over much of the index's memory does */
+    static Findings briefly(IndexView view, Function<History, Findings> advance) {
         return TimeLimit.until(
-                System.nanoTime() + MOST_INLINE_NANOS, () -> pending.findings.advance(new IndexHistory(view)));
+                System.nanoTime() + MOST_INLINE_NANOS, () -> advance.apply(new IndexHistory(view.withoutFileReads())));
     }
 
     private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {
@@ -117,8 +111,9 @@ final class Resolver {
         pool.submit(pending.caller, () -> {
                     // So under overload the queue forms in the pool, where clients take turns.
                     while (commitLoop.isBacklogged() && !pending.isAnswered()) LockSupport.parkNanos(BACKLOG_NANOS);
-                    if (!pending.isAnswered())
-                        passOn(pending, pending.findings.advance(new IndexHistory(indexed.view())), headIsConfirmed);
+                    if (pending.isAnswered()) return pending;
+                    IndexView view = indexed.view();
+                    passOn(pending, pending.findings.advance(new IndexHistory(view), commitLoop.rules(view)), headIsConfirmed);
                     return pending;
                 })
                 .whenComplete((_, failure) -> {

@@ -8,6 +8,6 @@ import java.util.List;
  * The verdicts of one turn of the commit loop. They hold only if the log comes to end in {@code restsOn}: this round's
  * batch, or the one before if it accepted nothing. A position would not do, since another batch may take it.
  */
-record Round(ChainHead restsOn, List<Decided> decided) {
+record Round(ChainHead restsOn, boolean hasBatch, List<Decided> decided) {
     record Decided(PendingAppend pending, Verdict verdict, long term) {}
 }

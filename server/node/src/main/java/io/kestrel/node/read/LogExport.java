@@ -1,5 +1,6 @@
 package io.kestrel.node.read;
 
+import java.nio.ByteBuffer;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.BatchPage;
@@ -20,13 +21,15 @@ public final class LogExport {
 
     private LogExport() {}
 
-    public static BatchPage after(LocalState state, long position, long timestampMillis) {
+    public static BatchPage after(LocalState state, byte[] encodedHead) {
+if (encodedHead.length != ChainHead.BYTES) throw InvalidRequestException.malformed("after", "must be " + ChainHead.BYTES + " bytes");
+ChainHead after = ChainHead.readFrom(ByteBuffer.wrap(encodedHead));
         state.readiness().require();
         ChainHead head = state.applied().head();
-        if (head.isBefore(position, timestampMillis)) throw Unavailable.behind(position);
+        if (head.isBefore(after)) throw Unavailable.behind(after.position());
         try {
             List<byte[]> page = new ArrayList<>();
-            var batches = new AppliedBatches(state.applied(), new ChainHead(position, ChainHash.ZERO, timestampMillis));
+            var batches = new AppliedBatches(state.applied(), after);
             for (long bytes = 0; bytes < PAGE_BYTES && batches.next() instanceof Batch next; ) {
                 page.add(next.bytes());
                 bytes += next.bytes().length;

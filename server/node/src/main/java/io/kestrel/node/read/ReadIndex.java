@@ -79,7 +79,7 @@ public final class ReadIndex {
         // position.
         return consensus
                 .confirmLeadership()
-                .thenApply(_ -> new FreshHead(applied.head().position(), queuedContests));
+                .thenApply(_ -> applied.head()).thenApply(head -> new FreshHead(head.position(), head.timestampMillis(), queuedContests));
     }
 
     private CompletableFuture<FreshHead> joinNextQuestion() {

@@ -1,5 +1,9 @@
 package io.kestrel.node.read;
 
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.RuleViolations;
+import io.kestrel.model.RuleList;
+import io.kestrel.model.Rule;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
@@ -58,10 +62,21 @@ public final class Reads {
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
-        return inPool(
-                consistency,
-                caller,
-                view -> new KeyLookup(Position.of(view.head()), new IndexHistory(view).lookUp(key)));
+        return inPool(consistency, caller, view -> {
+            AppendResult earlier = new IndexHistory(view).lookUp(key);
+            return new KeyLookup(
+                    Position.of(view.head()),
+                    earlier instanceof AppendResult.Committed committed ? committed : null,
+                    earlier instanceof AppendResult.Declined declined ? declined : null);
+        });
+    }
+
+    public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
+        return inPool(consistency, caller, view -> RuleReads.list(view, afterName));
+    }
+
+    public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
+        return inPool(Consistency.FRESH, caller, view -> RuleReads.check(view, rule, afterTag));
     }
 
     public CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
@@ -73,7 +88,7 @@ public final class Reads {
         return switch (consistency) {
             case Consistency.AtLeast(Position position) -> indexed.reach(position.value(), caller.deadlineNanos());
             case Consistency.Fresh() ->
-                readIndex.get(caller).thenCompose(head -> indexed.reach(head.position(), caller.deadlineNanos()));
+                readIndex.get(caller).thenCompose(head -> indexed.reach(head.position(), head.timestampMillis(), caller.deadlineNanos()));
         };
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.log.batch.ChainHead;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.batch.Batch;
@@ -12,42 +13,39 @@ public final class AppliedBatches {
     private static final long FAR_EVENTS = 50_000;
 
     private final AppliedLog applied;
-    private long through;
+    private ChainHead through;
     private @Nullable BatchCursor onDisk;
-    private long cursorGoodThrough;
+    private ChainHead cursorGoodThrough = ChainHead.EMPTY;
 
-    /** @param after the last position of a batch, or the log's origin */
-    public AppliedBatches(AppliedLog applied, long after) {
+    /** @param after if it is no head of this log, the first batch will not follow it */
+    public AppliedBatches(AppliedLog applied, ChainHead after) {
         this.applied = applied;
         this.through = after;
     }
 
     /** Whether the last batch came from the disk, or many more events are waiting. */
     boolean isFarBehind() {
-        return onDisk != null || applied.head().position() - through > FAR_EVENTS;
+        return onDisk != null || applied.head().position() - through.position() > FAR_EVENTS;
     }
 
     /** Null when there is no next batch yet. After an exception the same batch is tried again. */
     public @Nullable Batch next() {
-        if (through >= applied.head().position()) return null;
+        if (!through.isBefore(applied.head())) return null;
         BatchCursor cursor = onDisk;
         onDisk = null;
-        Batch batch = applied.recentBatchAt(through + 1);
+        Batch batch = applied.recentBatchAfter(through.hash());
         if (batch == null) {
-            // A cursor reads ahead, and what it read beyond the durable position may since have been replaced.
-            if (cursor == null || through >= cursorGoodThrough) {
-                cursorGoodThrough = applied.durableThrough();
-                cursor = applied.storedBatchesFrom(through + 1);
+            // A cursor reads ahead, and what it read beyond the durable head may since have been replaced.
+            if (cursor == null || !through.isBefore(cursorGoodThrough)) {
+                cursorGoodThrough = applied.durableHead();
+                cursor = applied.storedBatchesAfter(through);
             }
+            // Memory has every batch that is not durable, so the head that was asked for is not of this log.
+            if (!through.isBefore(cursorGoodThrough)) return null;
             batch = Objects.requireNonNull(cursor.next(), "the log lacks an applied batch");
             onDisk = cursor;
         }
-        check(
-                batch.firstPosition() == through + 1,
-                "the batch at %d does not follow %d",
-                batch.firstPosition(),
-                through);
-        through = batch.lastPosition();
+        through = batch.head();
         return batch;
     }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.node.state;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.kestrel.log.batch.ChainHash;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.EventPack;
@@ -22,14 +24,19 @@ import org.jspecify.annotations.Nullable;
 public final class AppliedLog {
     private record Recent(long index, Batch batch) {}
 
+    private static final int BATCH_OVERHEAD_BYTES = 192;
+
     private final SegmentLog log;
     private final LongSupplier durableIndex;
     private final long memoryBytes;
     private final ConcurrentSkipListMap<Long, Batch> byFirstPosition = new ConcurrentSkipListMap<>();
+    /** Also those that hold no event, and so have no position of their own. */
+    private final Map<ChainHash, Batch> byPreviousHash = new ConcurrentHashMap<>();
+
     private final ArrayDeque<Recent> notYetDurable = new ArrayDeque<>();
     private final ArrayDeque<Batch> durable = new ArrayDeque<>();
     private long bytesHeld;
-    private long durableThrough;
+    private ChainHead durableHead;
     private volatile boolean waitingForDisk;
     private volatile ChainHead head;
 
@@ -37,7 +44,7 @@ public final class AppliedLog {
     public AppliedLog(SegmentLog log, ChainHead bootHead, LongSupplier durableIndex, long memoryBytes) {
         this.log = log;
         this.head = bootHead;
-        this.durableThrough = bootHead.position();
+        this.durableHead = bootHead;
         this.durableIndex = durableIndex;
         this.memoryBytes = memoryBytes;
     }
@@ -48,9 +55,10 @@ public final class AppliedLog {
      */
     public synchronized boolean apply(long index, Batch batch) {
         if (!head.accepts(batch)) return false;
-        byFirstPosition.put(batch.firstPosition(), batch);
+        if (batch.eventCount() > 0) byFirstPosition.put(batch.firstPosition(), batch);
+byPreviousHash.put(batch.previousHash(), batch);
         notYetDurable.addLast(new Recent(index, batch));
-        bytesHeld += batch.bytes().length;
+        bytesHeld += BATCH_OVERHEAD_BYTES + batch.bytes().length;
         head = batch.head();
         releaseDurable();
         return true;
@@ -61,9 +69,23 @@ public final class AppliedLog {
     }
 
     /** The last position that is both applied and on this disk. */
-    public synchronized long durableThrough() {
+    public long durableThrough() {
+        return durableHead().position();
+    }
+
+    synchronized ChainHead durableHead() {
         releaseDurable();
-        return durableThrough;
+        return durableHead;
+    }
+
+    /** Whether the applied log ends in this head, or has passed through it. */
+    public boolean holds(ChainHead earlier) {
+        return earlier.equals(head) || (new AppliedBatches(this, earlier).next() instanceof Batch next && earlier.accepts(next));
+    }
+
+    @Nullable
+    Batch recentBatchAfter(ChainHash hash) {
+        return byPreviousHash.get(hash);
     }
 
     /** True while the disk is so far behind that more batches would only fill the heap. */
@@ -92,20 +114,21 @@ public final class AppliedLog {
         pack.add(log, position);
     }
 
-    /** Only for positions through {@link #durableThrough()}. */
-    BatchCursor storedBatchesFrom(long position) {
-        return log.batchesFrom(position);
+    /** Only for batches through {@link #durableHead()}. */
+    BatchCursor storedBatchesAfter(ChainHead after) {
+        return log.batchesAfter(after);
     }
 
     private void releaseDurable() {
         long onDisk = durableIndex.getAsLong();
         while (notYetDurable.peekFirst() instanceof Recent oldest && oldest.index() <= onDisk) {
             durable.addLast(notYetDurable.removeFirst().batch());
-            durableThrough = oldest.batch().lastPosition();
+            durableHead = oldest.batch().head();
         }
         while (bytesHeld > memoryBytes && durable.pollFirst() instanceof Batch oldest) {
-            byFirstPosition.remove(oldest.firstPosition());
-            bytesHeld -= oldest.bytes().length;
+            if (oldest.eventCount() > 0) byFirstPosition.remove(oldest.firstPosition());
+byPreviousHash.remove(oldest.previousHash());
+            bytesHeld -= BATCH_OVERHEAD_BYTES + oldest.bytes().length;
         }
         waitingForDisk = bytesHeld > 4 * memoryBytes;
     }

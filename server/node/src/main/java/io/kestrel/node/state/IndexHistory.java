@@ -1,5 +1,8 @@
 package io.kestrel.node.state;
 
+import io.kestrel.index.api.KeyState;
+import io.kestrel.model.AppendResult;
+import java.util.List;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.model.AppendResult.Committed;
@@ -27,9 +30,21 @@ public record IndexHistory(IndexView view) implements History {
     }
 
     @Override
-    public @Nullable Committed lookUp(String key) {
-        return view.lookUp(key) instanceof KeyRange range
-                ? new Committed(Position.of(range.first()), Position.of(range.last()), true)
-                : null;
+    public long balance(String tag, List<String> taken, List<String> returned, long after) {
+        return view.balance(tag, taken, returned, after);
+    }
+
+    @Override
+    public long closedKeys() {
+        return view.end().closedKeys();
+    }
+
+    @Override
+    public @Nullable AppendResult lookUp(String key) {
+        return switch (view.lookUp(key)) {
+            case null -> null;
+            case KeyRange(long first, long last) -> new Committed(Position.of(first), Position.of(last), true);
+            case KeyState.Closed closed -> closed.answer().asDuplicate();
+        };
     }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.node.state;
 
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
@@ -14,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest view of the index, which is the head that this node reads as of, and those who wait for a newer one. */
 public final class IndexedLog {
-    private record Waiter(long position, CompletableFuture<IndexView> reached) {}
+    private record Waiter(long position, long timestampMillis, CompletableFuture<IndexView> reached) {}
 
     private final Deadlines deadlines;
     private final Executor waking;
-    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::position));
+    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::timestampMillis));
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private int tidyAtSize;
     private volatile @Nullable IndexView view;
-    private volatile long head;
+    private volatile ChainHead head = new ChainHead(0, ChainHash.ZERO, Long.MIN_VALUE);
 
     /** @param waking runs what the waiters do next */
     public IndexedLog(Deadlines deadlines, Executor waking) {
@@ -37,7 +39,7 @@ public final class IndexedLog {
 
     /** Never decreases, not even while the index is rebuilt. */
     public long head() {
-        return head;
+        return head.position();
     }
 
     /** Null while the index is being opened or rebuilt. */
@@ -52,14 +54,19 @@ public final class IndexedLog {
     }
 
     public CompletableFuture<IndexView> reach(long position, long deadlineNanos) {
-        if (view instanceof IndexView current && current.head() >= position)
+        return reach(position, Long.MIN_VALUE, deadlineNanos);
+    }
+
+    /** Waits also for the closed keys and rule changes that follow the position. See {@link ChainHead#isBefore}. */
+    public CompletableFuture<IndexView> reach(long position, long timestampMillis, long deadlineNanos) {
+        if (view instanceof IndexView current && !current.end().chain().isBefore(position, timestampMillis))
             return CompletableFuture.completedFuture(current);
 
         CompletableFuture<IndexView> reached = new CompletableFuture<>();
         synchronized (waiters) {
-            if (view instanceof IndexView current && current.head() >= position)
+            if (view instanceof IndexView current && !current.end().chain().isBefore(position, timestampMillis))
                 return CompletableFuture.completedFuture(current);
-            waiters.add(new Waiter(position, reached));
+            waiters.add(new Waiter(position, timestampMillis, reached));
             if (waiters.size() > tidyAtSize) {
                 // Someone who asked for a position that never comes must not stay for ever.
                 waiters.removeIf(waiter -> waiter.reached().isDone());
@@ -71,12 +78,13 @@ public final class IndexedLog {
 
     /** Ignores a view behind one shown before, as they are during a rebuild. */
     void publish(IndexView newest) {
-        if (newest.head() < head) return;
+        ChainHead chain = newest.end().chain();
+if (chain.isBefore(head)) return;
         List<Waiter> reached = new ArrayList<>();
         synchronized (waiters) {
             view = newest;
-            head = newest.head();
-            while (waiters.peek() instanceof Waiter first && first.position() <= newest.head())
+            head = chain;
+            while (waiters.peek() instanceof Waiter first && !chain.isBefore(first.position(), first.timestampMillis()))
                 reached.add(waiters.remove());
         }
         listeners.forEach(Runnable::run);

@@ -142,15 +142,13 @@ public final class Indexer implements AutoCloseable {
             ChainHead end = open.head();
             // Once the node is confirmed it has applied all that its index could rightly hold.
             boolean caughtUp = confirmed.getAsBoolean();
-            boolean ahead = end.position() > applied.head().position();
+            boolean ahead = applied.head().isBefore(end);
             if (ahead && !caughtUp) return AWAIT_REPLAY_NANOS;
-            if (ahead
-                    || (!end.equals(origin)
-                            && !applied.batchAt(end.position()).head().equals(end))) {
+            if (!end.equals(origin) && !applied.holds(end)) {
                 rebuild("it was built from another log, which differs at or before position " + end.position());
                 return Loop.AGAIN;
             }
-            var batches = new AppliedBatches(applied, end.position());
+            var batches = new AppliedBatches(applied, end);
             feed = new BatchPrefetcher(batches::next, batches::isFarBehind, reader);
             indexed.publish(open.view());
         }

@@ -1,5 +1,7 @@
 package io.kestrel.node.state;
 
+import org.jspecify.annotations.Nullable;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.work.Unavailable;
@@ -14,7 +16,6 @@ import java.util.function.LongSupplier;
  * the head: until then, each fresh read that a client sent it would wait for seconds.
  */
 public final class Readiness {
-    private static final long UNCONFIRMED = -1;
     private static final long NEAR_ENTRIES = 128;
     private static final long NEAR_EVENTS = 10_000;
 
@@ -26,7 +27,7 @@ public final class Readiness {
     private final LongSupplier entriesBehind;
     private final AppliedLog applied;
     private final IndexedLog indexed;
-    private volatile long mustReach = UNCONFIRMED;
+    private volatile @Nullable ChainHead mustReach;
     private volatile boolean hasBeenNear;
     private volatile boolean stopping;
 
@@ -45,8 +46,8 @@ public final class Readiness {
 
     public boolean isReady() {
         if (stopping || !confirmed.getAsBoolean() || !chainAgreed.getAsBoolean()) return false;
-        if (mustReach == UNCONFIRMED) mustReach = applied.head().position();
-        if (!(indexed.current() instanceof IndexView view) || view.head() < mustReach) return false;
+        if (mustReach == null) mustReach = applied.head();
+        if (!(indexed.current() instanceof IndexView view) || view.end().chain().isBefore(mustReach)) return false;
         if (!hasBeenNear
                 && entriesBehind.getAsLong() <= NEAR_ENTRIES
                 && applied.head().position() - view.head() <= NEAR_EVENTS) hasBeenNear = true;

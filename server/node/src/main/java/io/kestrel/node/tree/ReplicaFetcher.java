@@ -1,5 +1,7 @@
 package io.kestrel.node.tree;
 
+import org.jspecify.annotations.Nullable;
+import io.kestrel.node.read.FreshHead;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.batch.Batch;
@@ -30,7 +32,6 @@ final class ReplicaFetcher implements AutoCloseable {
 
     private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long AWAIT_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long NOT_KNOWN = Long.MAX_VALUE;
 
     private final PeerNetwork network;
     private final ReplicaLog tail;
@@ -39,10 +40,10 @@ final class ReplicaFetcher implements AutoCloseable {
     private final CommitListener listener;
     private final long paceNanos;
     private final Loop loop;
-    private final AtomicLong freshPosition = new AtomicLong(NOT_KNOWN);
+    private volatile @Nullable FreshHead freshHead;
     private final AtomicBoolean askingForHead = new AtomicBoolean();
     private volatile CompletableFuture<FeedResponse> awaited = new CompletableFuture<>();
-    private volatile long verifiedPosition = -1;
+    private volatile @Nullable ChainHead verified;
     private long reportedNanos = System.nanoTime() - REPORT_NANOS;
 
     ReplicaFetcher(
@@ -68,7 +69,7 @@ final class ReplicaFetcher implements AutoCloseable {
 
     /** Whether a parent has vouched for all of this log, and it reaches a fresh head obtained since this node started. */
     boolean hasCaughtUp() {
-        return verifiedPosition >= freshPosition.get();
+        return freshHead instanceof FreshHead fresh && verified instanceof ChainHead head && !head.isBefore(fresh.position(), fresh.timestampMillis());
     }
 
     void onPlaceChanged() {
@@ -162,14 +163,14 @@ final class ReplicaFetcher implements AutoCloseable {
         if (!last.equals(answer.through())) return false;
         if (!received.isEmpty()) tail.add(received);
         applies.forEach(Runnable::run);
-        verifiedPosition = last.chain().position();
+        verified = last.chain();
         return true;
     }
 
     private void askForFreshHead(Member parent) {
-        if (freshPosition.get() != NOT_KNOWN || !askingForHead.compareAndSet(false, true)) return;
+        if (freshHead != null || !askingForHead.compareAndSet(false, true)) return;
         ReadIndex.askParent(network, parent).whenComplete((head, failure) -> {
-            if (failure == null) freshPosition.set(head.position());
+            if (failure == null) freshHead = head;
             askingForHead.set(false);
         });
     }

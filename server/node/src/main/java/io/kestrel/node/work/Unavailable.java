@@ -32,6 +32,10 @@ public final class Unavailable {
         return new UnavailableException("the leader's disk is full", Duration.ofSeconds(1));
     }
 
+    public static UnavailableException notUpgraded() {
+        return new UnavailableException("limits, rules and abandon need every voter to be upgraded first", Duration.ofSeconds(1));
+    }
+
     public static UnavailableException timedOut() {
         return new UnavailableException("the deadline passed", SOON);
     }

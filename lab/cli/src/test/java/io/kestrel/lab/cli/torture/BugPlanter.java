@@ -111,7 +111,7 @@ public final class BugPlanter implements ClassFileTransformer {
     }
 
     public static CompletableFuture<FreshHead> anyHeadWillDo() {
-        return CompletableFuture.completedFuture(new FreshHead(0, Set.of()));
+        return CompletableFuture.completedFuture(new FreshHead(0, 0, Set.of()));
     }
 
     public static void stallOnce() throws InterruptedException {

@@ -1,0 +1,118 @@
+package io.kestrel.sequencer;
+
+import io.kestrel.model.AppendResult.BrokenLimit;
+import io.kestrel.model.AppendResult.BrokenRule;
+import io.kestrel.model.AppendResult.Reason;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import java.util.List;
+
+/** A balance that an append would change, under one of its limits or under a rule. The index and the window each give a part. */
+abstract sealed class Balance {
+    /** What the append's own events add. Never zero. */
+    int change;
+
+    private long indexed;
+    private long indexedThrough;
+    private long atTip;
+
+    /** Counts only what is new since the last call. */
+    final void advance(History history) {
+        if (indexedThrough >= history.head()) return;
+        indexed += in(history, indexedThrough);
+        indexedThrough = history.head();
+    }
+
+    /** Adds what the window holds beyond the index, which makes it the balance of every event that will precede the append. */
+    final boolean allowsAtTip(Window window) {
+        atTip = indexed + in(window, indexedThrough);
+        return Limit.allows(atTip, change, atMost());
+    }
+
+    final long indexedThrough() {
+        return indexedThrough;
+    }
+
+    final long atTip() {
+        return atTip;
+    }
+
+    abstract long in(EventCounts events, long after);
+
+    abstract long atMost();
+
+    abstract Reason broken(long balance);
+
+    static final class OfRule extends Balance {
+        final Rule rule;
+        final String tag;
+
+        OfRule(Rule rule, String tag) {
+            this.rule = rule;
+            this.tag = tag;
+        }
+
+        /** Takes over the other's count, if it has counted the same events. */
+        void continueFrom(OfRule other) {
+            if (!tag.equals(other.tag)
+                    || !rule.taken().equals(other.rule.taken())
+                    || !rule.returned().equals(other.rule.returned())) return;
+            super.indexed = ((Balance) other).indexed;
+            super.indexedThrough = ((Balance) other).indexedThrough;
+        }
+
+        @Override
+        long in(EventCounts events, long after) {
+            return events.balance(tag, rule.taken(), rule.returned(), after);
+        }
+
+        @Override
+        long atMost() {
+            return rule.atMost();
+        }
+
+        @Override
+        Reason broken(long balance) {
+            return new BrokenRule(rule.name(), tag, balance, rule.atMost());
+        }
+    }
+
+    static final class OfLimit extends Balance {
+        private final int number;
+        private final Limit limit;
+
+        OfLimit(int number, Limit limit) {
+            this.number = number;
+            this.limit = limit;
+        }
+
+        @Override
+        long in(EventCounts events, long after) {
+            List<Query.Item> taken = limit.taken().items();
+            List<Query.Item> returned = limit.returned().items();
+            List<String> tags = taken.getFirst().tags();
+            if (tags.size() == 1 && isTypesOn(tags, taken) && (returned.isEmpty() || isTypesOn(tags, returned))) {
+                List<String> returnedTypes = returned.isEmpty() ? List.of() : returned.getFirst().types();
+                return events.balance(tags.getFirst(), taken.getFirst().types(), returnedTypes, after);
+            }
+            return events.count(limit.taken(), after) - (returned.isEmpty() ? 0 : events.count(limit.returned(), after));
+        }
+
+        private static boolean isTypesOn(List<String> tags, List<Query.Item> items) {
+            return items.size() == 1
+                    && !items.getFirst().types().isEmpty()
+                    && items.getFirst().tags().equals(tags);
+        }
+
+        @Override
+        long atMost() {
+            return limit.atMost();
+        }
+
+        @Override
+        Reason broken(long balance) {
+            return new BrokenLimit(number, limit.tag(), balance, limit.atMost());
+        }
+    }
+}

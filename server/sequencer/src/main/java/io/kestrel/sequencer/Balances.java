@@ -1,0 +1,101 @@
+package io.kestrel.sequencer;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The balances that one append would change, in the order in which it is judged: its limits, and then the rules. */
+final class Balances {
+    /** Up to this many, looking through them is cheaper than a map. */
+    private static final int FEW = 16;
+
+    private final Append append;
+    private final List<Balance> all = new ArrayList<>(4);
+    private final int ofLimits;
+    private @Nullable Map<String, List<Balance>> byTag;
+
+    Balances(Append append, RuleSet rules) {
+        this.append = append;
+        for (int number = 0; number < append.limits().size(); number++) {
+            Limit limit = append.limits().get(number);
+            Balance balance = new Balance.OfLimit(number, limit);
+            balance.change = limit.change(append.events());
+            if (balance.change != 0) all.add(balance);
+        }
+        ofLimits = all.size();
+        derive(rules);
+    }
+
+    int size() {
+        return all.size();
+    }
+
+    Balance get(int index) {
+        return all.get(index);
+    }
+
+    void advance(History history) {
+        for (int i = 0; i < all.size(); i++) all.get(i).advance(history);
+    }
+
+    boolean areCountedThrough(long position) {
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).indexedThrough() < position) return false;
+        }
+        return true;
+    }
+
+    /** Most changes of the rules leave an append's balances as they were, and then their counts are kept. */
+    void switchTo(RuleSet rules) {
+        List<Balance> ofRules = all.subList(ofLimits, all.size());
+        List<Balance> before = List.copyOf(ofRules);
+        ofRules.clear();
+        derive(rules);
+        for (int i = 0; i < Math.min(before.size(), all.size() - ofLimits); i++)
+            ((Balance.OfRule) all.get(ofLimits + i)).continueFrom((Balance.OfRule) before.get(i));
+    }
+
+    private void derive(RuleSet rules) {
+        if (rules.size() == 0) return;
+        for (int e = 0; e < append.events().size(); e++) {
+            Event event = append.events().get(e);
+            for (int t = 0; t < event.tags().size(); t++) {
+                String tag = event.tags().get(t);
+                List<Rule> covering = rules.covering(tag);
+                for (int r = 0; r < covering.size(); r++) {
+                    int change = covering.get(r).change(event.type());
+                    if (change != 0) balanceOf(covering.get(r), tag).change += change;
+                }
+            }
+        }
+        byTag = null;
+        // As in a swap: what an append leaves as it was needs no count.
+        all.removeIf(balance -> balance.change == 0);
+    }
+
+    private Balance balanceOf(Rule rule, String tag) {
+        if (byTag == null && all.size() - ofLimits > FEW) {
+            Map<String, List<Balance>> map = new HashMap<>();
+            for (Balance balance : all.subList(ofLimits, all.size()))
+                map.computeIfAbsent(((Balance.OfRule) balance).tag, _ -> new ArrayList<>(1)).add(balance);
+            byTag = map;
+        }
+        List<Balance> candidates = byTag == null ? all : byTag.computeIfAbsent(tag, _ -> new ArrayList<>(1));
+        for (int i = 0; i < candidates.size(); i++) {
+            if (candidates.get(i) instanceof Balance.OfRule known
+                    && known.tag.equals(tag)
+                    && known.rule.name().equals(rule.name())) return known;
+        }
+        Balance added = new Balance.OfRule(rule, tag);
+        all.add(added);
+        if (byTag != null) candidates.add(added);
+        return added;
+    }
+}
