@@ -28,7 +28,9 @@ public sealed interface AppendResult {
 
         /** The tag whose balance stood in the way, or empty. */
         public String tag() {
-            return reason instanceof BrokenRule rule ? rule.tag() : reason instanceof BrokenLimit limit ? limit.tag() : "";
+            return reason instanceof BrokenRule rule
+                    ? rule.tag()
+                    : reason instanceof BrokenLimit limit ? limit.tag() : "";
         }
 
         /** A sentence for people. */

@@ -23,7 +23,8 @@ final class RadixTree<V> {
         this.value = value;
         this.children = children;
         this.initials = new char[children.size()];
-        for (int i = 0; i < initials.length; i++) initials[i] = children.get(i).label.charAt(0);
+        for (int i = 0; i < initials.length; i++)
+            initials[i] = children.get(i).label.charAt(0);
     }
 
     static <V> RadixTree<V> empty() {

@@ -1,9 +1,9 @@
 package io.kestrel.client;
 
-import io.kestrel.model.BatchPage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
+import io.kestrel.model.BatchPage;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Limits;
 import io.kestrel.model.NodeStatus;
@@ -153,11 +153,13 @@ public final class Admin {
     public BatchPage batchesAfter(UUID history, byte[] head, boolean fresh) {
         var request = AdminWire.BatchesRequest.newBuilder()
                 .setHistory(history.toString())
-                .setAfter(ByteString.copyFrom(head)).setFresh(fresh)
+                .setAfter(ByteString.copyFrom(head))
+                .setFresh(fresh)
                 .build();
         AdminWire.BatchPage page = Loop.await(
                 onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
-        return new BatchPage(page.getBatchesList().stream().map(ByteString::toByteArray).toList(), page.getHeadHash());
+        return new BatchPage(
+                page.getBatchesList().stream().map(ByteString::toByteArray).toList(), page.getHeadHash());
     }
 
     CompletableFuture<NodeStatus> status() {

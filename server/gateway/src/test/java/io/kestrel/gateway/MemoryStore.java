@@ -1,9 +1,9 @@
 package io.kestrel.gateway;
 
-import io.kestrel.model.BatchPage;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.BatchPage;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;

@@ -1,10 +1,10 @@
 package io.kestrel.index;
 
-import io.kestrel.index.api.KeyState;
-import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.api.KeyState;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Query;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -30,8 +30,8 @@ final class BatchCheck implements Batch.Visitor {
                 return "the key of position " + key.getValue().first();
         }
         for (ControlRecord record : batch.controlRecords()) {
-            if (record instanceof ControlRecord.KeyClosed closed && !new KeyState.Closed(closed.answer()).equals(view.lookUp(closed.key())))
-                return "a closed key";
+            if (record instanceof ControlRecord.KeyClosed closed
+                    && !new KeyState.Closed(closed.answer()).equals(view.lookUp(closed.key()))) return "a closed key";
         }
         long after = batch.firstPosition() - 1;
         for (var match : expected.matches.entrySet()) {

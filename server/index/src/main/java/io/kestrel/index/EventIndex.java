@@ -1,9 +1,9 @@
 package io.kestrel.index;
 
-import io.kestrel.index.api.IndexHead;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.encoding.IndexCheckpoint;
@@ -50,18 +50,21 @@ public final class EventIndex implements AutoCloseable {
         this.files = new IndexFiles(database, options, origin.position());
         this.originPosition = origin.position();
         IndexCheckpoint stored = files.checkpoint();
-IndexCheckpoint checkpoint = Objects.requireNonNullElse(stored, new IndexCheckpoint(origin, 0, 0));
+        IndexCheckpoint checkpoint = Objects.requireNonNullElse(stored, new IndexCheckpoint(origin, 0, 0));
         this.typeCodes = files.typeCodes(checkpoint.typeCodesAssigned());
-        RecentKeyFilter horizon = stored == null ? RecentKeyFilter.NO_FILES : files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
+        RecentKeyFilter horizon = stored == null
+                ? RecentKeyFilter.NO_FILES
+                : files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
         var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules());
-this.memory = new MemtableList(options, flushed, typeCodes, horizon, database::requireSound);
+        this.memory = new MemtableList(options, flushed, typeCodes, horizon, database::requireSound);
         this.flusher = new Flusher(
                 database,
                 files,
                 memory,
                 new MemtableWriter(database, files, typeCodes, options),
                 options,
-                logDurableThrough, origin);
+                logDurableThrough,
+                origin);
     }
 
     /**

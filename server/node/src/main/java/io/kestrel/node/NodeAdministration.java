@@ -1,7 +1,7 @@
 package io.kestrel.node;
 
-import io.kestrel.model.BatchPage;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.model.BatchPage;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;

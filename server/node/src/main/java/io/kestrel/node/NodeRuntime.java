@@ -6,7 +6,6 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.node.api.EventStore;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;

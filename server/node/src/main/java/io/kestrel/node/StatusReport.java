@@ -1,8 +1,8 @@
 package io.kestrel.node;
 
-import io.kestrel.index.api.IndexView;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Versions;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -79,7 +79,8 @@ record StatusReport(
         details.put("waitingAppendBytes", appends.waitingBytes());
         details.put("subscriptions", subscriptions.count());
         details.put("hottestTags", appends.hottestTags());
-        if (state.indexed().current() instanceof IndexView view) details.put("rules", appends.ruleDetails(view.end().rules()));
+        if (state.indexed().current() instanceof IndexView view)
+            details.put("rules", appends.ruleDetails(view.end().rules()));
         details.put("traffic", traffic.details());
         return details;
     }

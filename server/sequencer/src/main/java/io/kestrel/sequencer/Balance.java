@@ -93,10 +93,12 @@ abstract sealed class Balance {
             List<Query.Item> returned = limit.returned().items();
             List<String> tags = taken.getFirst().tags();
             if (tags.size() == 1 && isTypesOn(tags, taken) && (returned.isEmpty() || isTypesOn(tags, returned))) {
-                List<String> returnedTypes = returned.isEmpty() ? List.of() : returned.getFirst().types();
+                List<String> returnedTypes =
+                        returned.isEmpty() ? List.of() : returned.getFirst().types();
                 return events.balance(tags.getFirst(), taken.getFirst().types(), returnedTypes, after);
             }
-            return events.count(limit.taken(), after) - (returned.isEmpty() ? 0 : events.count(limit.returned(), after));
+            return events.count(limit.taken(), after)
+                    - (returned.isEmpty() ? 0 : events.count(limit.returned(), after));
         }
 
         private static boolean isTypesOn(List<String> tags, List<Query.Item> items) {

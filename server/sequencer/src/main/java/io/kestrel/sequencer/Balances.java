@@ -84,7 +84,8 @@ final class Balances {
         if (byTag == null && all.size() - ofLimits > FEW) {
             Map<String, List<Balance>> map = new HashMap<>();
             for (Balance balance : all.subList(ofLimits, all.size()))
-                map.computeIfAbsent(((Balance.OfRule) balance).tag, _ -> new ArrayList<>(1)).add(balance);
+                map.computeIfAbsent(((Balance.OfRule) balance).tag, _ -> new ArrayList<>(1))
+                        .add(balance);
             byTag = map;
         }
         List<Balance> candidates = byTag == null ? all : byTag.computeIfAbsent(tag, _ -> new ArrayList<>(1));

@@ -1,13 +1,12 @@
 package io.kestrel.sequencer;
 
-import java.util.Objects;
-import io.kestrel.model.RuleSet;
-import io.kestrel.model.AppendResult;
 import io.kestrel.model.Append;
-import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Group;
+import io.kestrel.model.RuleSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +107,8 @@ public final class Findings {
     private Balances[] balancesUnder(RuleSet wanted) {
         if (balances == null) {
             Balances[] made = new Balances[earlier.length];
-            for (int member = 0; member < made.length; member++) made[member] = new Balances(group.members().get(member), wanted);
+            for (int member = 0; member < made.length; member++)
+                made[member] = new Balances(group.members().get(member), wanted);
             balances = made;
         } else if (!wanted.equals(rules)) {
             for (Balances member : balances) member.switchTo(wanted);

@@ -100,9 +100,11 @@ public final class Sequencer {
         for (int member = 0; member < answers.length; member++) {
             if (findings.earlier(member) instanceof AppendResult indexed) {
                 answers[member] = indexed;
-            } else if (window.lookUp(members[member], findings.asOf(), findings.closedKeys()) instanceof AppendResult recent) {
+            } else if (window.lookUp(members[member], findings.asOf(), findings.closedKeys())
+                    instanceof AppendResult recent) {
                 answers[member] = recent;
-                restsOn = Math.max(restsOn, recent instanceof Committed done ? done.last().value() : Verdict.EVERYTHING);
+                restsOn = Math.max(
+                        restsOn, recent instanceof Committed done ? done.last().value() : Verdict.EVERYTHING);
             } else if (accepted < member) {
                 answers[member] = new Conflict(new FailedMember(accepted));
             } else if (brokenClause(findings, member) instanceof BrokenClause broken) {
@@ -156,7 +158,8 @@ public final class Sequencer {
             return balance.broken(balance.atTip());
         }
         for (int i = 0; i < balances.size(); i++) {
-            if (balances.get(i) instanceof Balance.OfRule passed) activity.record(passed, passed.atTip() + passed.change, false);
+            if (balances.get(i) instanceof Balance.OfRule passed)
+                activity.record(passed, passed.atTip() + passed.change, false);
         }
         return null;
     }

@@ -1,8 +1,8 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.Arrays;
@@ -46,7 +46,7 @@ final class Slice {
     private long names;
 
     Slice(long after, long closedBefore, int expectedNames, int hashMask) {
-this.closedBefore = closedBefore;
+        this.closedBefore = closedBefore;
         this.first = after + 1;
         this.chains = new NameChains(expectedNames, hashMask);
     }
@@ -131,7 +131,9 @@ this.closedBefore = closedBefore;
     /** In a rush thousands of a hot tag's events are in flight, and each buyer needs their count. So none is looked at. */
     int balance(String tag, List<String> taken, List<String> returned, long after) {
         int from = (int) Math.max(0, after + 1 - first);
-        return tagged(tag) instanceof Postings postings ? count(postings, taken, from) - count(postings, returned, from) : 0;
+        return tagged(tag) instanceof Postings postings
+                ? count(postings, taken, from) - count(postings, returned, from)
+                : 0;
     }
 
     private static int count(Postings postings, List<String> types, int from) {

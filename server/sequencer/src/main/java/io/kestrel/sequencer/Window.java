@@ -1,8 +1,8 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +23,8 @@ final class Window implements EventCounts {
     private long names;
 
     Window(long head, long closedKeys, WindowSize size, int hashMask) {
-this.closedAtStart = closedKeys;
-this.closedAtTip = closedKeys;
+        this.closedAtStart = closedKeys;
+        this.closedAtTip = closedKeys;
         this.hashMask = hashMask;
         this.size = size;
         this.start = head;
@@ -74,12 +74,13 @@ this.closedAtTip = closedKeys;
         allIndexed = position >= tip && closedKeys >= closedAtTip;
         while (!slices.isEmpty()
                 && slices.getFirst() instanceof Slice oldest
-                && oldest.last() <= position && oldest.closedThrough() <= closedKeys
+                && oldest.last() <= position
+                && oldest.closedThrough() <= closedKeys
                 && names - oldest.names() >= size.keep()) {
             slices.removeFirst();
             names -= oldest.names();
             start = oldest.last();
-closedAtStart = oldest.closedThrough();
+            closedAtStart = oldest.closedThrough();
         }
     }
 

@@ -54,8 +54,19 @@ class BalanceSimulationTest {
             }
         });
         if (Long.getLong("seed") == null)
-            assertThat(seen).contains("Committed", "Conflict", "BrokenLimit", "BrokenRule", "Abandoned", "below zero",
-                    "not recorded", "closed in the index", "closed in the window", "resolved again", "full");
+            assertThat(seen)
+                    .contains(
+                            "Committed",
+                            "Conflict",
+                            "BrokenLimit",
+                            "BrokenRule",
+                            "Abandoned",
+                            "below zero",
+                            "not recorded",
+                            "closed in the index",
+                            "closed in the window",
+                            "resolved again",
+                            "full");
     }
 
     /** The log after one verdict or rule change, where a batch may end. */
@@ -95,7 +106,8 @@ class BalanceSimulationTest {
         private Findings resolve(Findings findings) {
             Step index = steps.get(indexed);
             return findings.advance(
-                    log.asOf(index.head(), index.closedKeys()), random.nextInt(4) == 0 ? index.ruleSet() : sequencer.rules());
+                    log.asOf(index.head(), index.closedKeys()),
+                    random.nextInt(4) == 0 ? index.ruleSet() : sequencer.rules());
         }
 
         private void sequence() {
@@ -118,8 +130,11 @@ class BalanceSimulationTest {
             rules.removeIf(rule -> rule.name().equals(name));
             RuleSet changed = sequencer.rules().without(name);
             if (random.nextInt(4) > 0) {
-                List<String> taken = Stream.concat(Stream.of(one(TYPES)), some(TYPES, 1).stream()).toList();
-                List<String> returned = some(TYPES, 2).stream().filter(type -> !taken.contains(type)).toList();
+                List<String> taken = Stream.concat(Stream.of(one(TYPES)), some(TYPES, 1).stream())
+                        .toList();
+                List<String> returned = some(TYPES, 2).stream()
+                        .filter(type -> !taken.contains(type))
+                        .toList();
                 rules.add(new Rule(name, one(TAGS), random.nextBoolean(), taken, returned, random.nextInt(6)));
                 changed = sequencer.rules().with(rules.getLast());
             }
@@ -153,12 +168,16 @@ class BalanceSimulationTest {
                 if (log.asOf(log.head()).lookUp(append.key()) instanceof AppendResult earlier) {
                     assertThat(answer).isEqualTo(earlier);
                     if (earlier instanceof Committed) continue;
-                    boolean isIndexed = log.asOf(findings.asOf(), (int) findings.closedKeys()).lookUp(append.key()) != null;
+                    boolean isIndexed = log.asOf(findings.asOf(), (int) findings.closedKeys())
+                                    .lookUp(append.key())
+                            != null;
                     seen.add(isIndexed ? "closed in the index" : "closed in the window");
                     if (!isIndexed) assertThat(verdict.restsOn()).isEqualTo(Verdict.EVERYTHING);
                 } else if (accepted < member) {
                     assertThat(answer).isEqualTo(new Conflict(new FailedMember(accepted)));
-                } else if (append.condition().clauses().stream().anyMatch(clause -> log.count(clause.query(), clause.after().value(), log.head()) > 0)) {
+                } else if (append.condition().clauses().stream()
+                        .anyMatch(clause ->
+                                log.count(clause.query(), clause.after().value(), log.head()) > 0)) {
                     seen.add("Conflict");
                     assertThat(answer).isInstanceOf(Conflict.class);
                 } else if (reasonsToDecline(append) instanceof List<Reason> reasons && !reasons.isEmpty()) {
@@ -181,7 +200,8 @@ class BalanceSimulationTest {
             Declined declined = (Declined) answer;
             assertThat(declined).isEqualTo(new Declined(declined.reason(), Position.of(log.head()), false));
             // Limits come first, in their order. Of several rules any may be named.
-            if (reasons.getFirst() instanceof BrokenRule) assertThat(declined.reason()).isIn(reasons);
+            if (reasons.getFirst() instanceof BrokenRule)
+                assertThat(declined.reason()).isIn(reasons);
             else assertThat(declined.reason()).isEqualTo(reasons.getFirst());
             seen.add(declined.reason().getClass().getSimpleName());
             return declined;
@@ -192,12 +212,14 @@ class BalanceSimulationTest {
             List<Reason> reasons = new ArrayList<>();
             for (int number = 0; number < append.limits().size(); number++) {
                 Limit limit = append.limits().get(number);
-                if (breaks(limit, append)) reasons.add(new BrokenLimit(number, limit.tag(), balance(limit, log.events()), limit.atMost()));
+                if (breaks(limit, append))
+                    reasons.add(new BrokenLimit(number, limit.tag(), balance(limit, log.events()), limit.atMost()));
             }
             for (Rule rule : steps.getLast().rules()) {
                 for (String tag : TAGS) {
                     Limit limit = new Limit(on(tag, rule.taken()), on(tag, rule.returned()), rule.atMost());
-                    if ((rule.isPrefix() ? tag.startsWith(rule.tag()) : tag.equals(rule.tag())) && breaks(limit, append))
+                    if ((rule.isPrefix() ? tag.startsWith(rule.tag()) : tag.equals(rule.tag()))
+                            && breaks(limit, append))
                         reasons.add(new BrokenRule(rule.name(), tag, balance(limit, log.events()), rule.atMost()));
                 }
             }
@@ -212,7 +234,9 @@ class BalanceSimulationTest {
         }
 
         private static long balance(Limit limit, List<Event> events) {
-            long returned = limit.returned().items().isEmpty() ? 0 : events.stream().filter(limit.returned()::matches).count();
+            long returned = limit.returned().items().isEmpty()
+                    ? 0
+                    : events.stream().filter(limit.returned()::matches).count();
             return events.stream().filter(limit.taken()::matches).count() - returned;
         }
 
@@ -228,7 +252,11 @@ class BalanceSimulationTest {
                     ? Group.abandoning("key-" + key)
                     : choice < 8
                             ? Group.of(append(key).withNeverSent(choice == 3))
-                            : new Group(Condition.NONE, IntStream.range(key, key + 3).mapToObj(this::append).toList());
+                            : new Group(
+                                    Condition.NONE,
+                                    IntStream.range(key, key + 3)
+                                            .mapToObj(this::append)
+                                            .toList());
             sent.add(group);
             return group;
         }
@@ -237,9 +265,14 @@ class BalanceSimulationTest {
             List<Event> events = Stream.generate(() -> Event.of(one(TYPES), some(TAGS, 3), Data.EMPTY))
                     .limit(1 + random.nextInt(random.nextInt(10) == 0 ? 12 : 3))
                     .toList();
-            Append append = Append.of(events).withKey("key-" + key).within(Stream.generate(this::limit).limit(random.nextInt(3)).toList());
+            Append append = Append.of(events)
+                    .withKey("key-" + key)
+                    .within(Stream.generate(this::limit)
+                            .limit(random.nextInt(3))
+                            .toList());
             if (random.nextInt(5) > 0) return append;
-            return append.onlyIf(Clause.noneAfter(Query.tagged(one(TAGS)), Position.of(steps.get(indexed).head())));
+            return append.onlyIf(Clause.noneAfter(
+                    Query.tagged(one(TAGS)), Position.of(steps.get(indexed).head())));
         }
 
         private Limit limit() {
@@ -248,7 +281,8 @@ class BalanceSimulationTest {
                     ? new Limit(on(tag, List.of(one(TYPES))), on(tag, some(TYPES, 2)), 0)
                     : new Limit(query(1), query(0), 0);
             // Near the true balance, where an error of one changes the answer.
-            return new Limit(limit.taken(), limit.returned(), Math.max(0, balance(limit, log.events()) + random.nextInt(-1, 4)));
+            return new Limit(
+                    limit.taken(), limit.returned(), Math.max(0, balance(limit, log.events()) + random.nextInt(-1, 4)));
         }
 
         private Query query(int leastItems) {
@@ -262,7 +296,9 @@ class BalanceSimulationTest {
         }
 
         private List<String> some(List<String> names, int most) {
-            return Stream.generate(() -> one(names)).limit(random.nextInt(most + 1)).toList();
+            return Stream.generate(() -> one(names))
+                    .limit(random.nextInt(most + 1))
+                    .toList();
         }
     }
 }

@@ -1,9 +1,9 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.AppendResult.Declined;
-import io.kestrel.model.AppendResult;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -98,7 +98,9 @@ public final class PlainLog {
 
             @Override
             public @Nullable AppendResult lookUp(String key) {
-for (Map.Entry<String, Declined> entry : closed.subList(0, closedKeys)) { if (entry.getKey().equals(key)) return entry.getValue(); }
+                for (Map.Entry<String, Declined> entry : closed.subList(0, closedKeys)) {
+                    if (entry.getKey().equals(key)) return entry.getValue();
+                }
                 return keys.get(key) instanceof Committed known && known.last().value() <= head ? known : null;
             }
         };

@@ -1,6 +1,5 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.RuleSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -16,6 +15,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.RuleSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,6 +1,5 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.RuleSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.RuleSet;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collections;

@@ -1,17 +1,16 @@
 package io.kestrel.cli.backup;
 
-import java.nio.ByteBuffer;
-import io.kestrel.log.batch.ChainHead;
-import io.kestrel.model.BatchPage;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.MalformedBatchException;
-import io.kestrel.model.Position;
+import io.kestrel.model.BatchPage;
 import io.kestrel.model.UnavailableException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -44,9 +43,15 @@ final class BatchSource implements AutoCloseable {
         for (int tries = 1; ; tries++) {
             NodeHandle node = nodes.get(current);
             try {
-                BatchPage page = node.admin(ATTEMPT).batchesAfter(history, head.writeTo(ByteBuffer.allocate(ChainHead.BYTES)).array(), fresh);
-if (mustFollow && page.batches().isEmpty()) throw new UnavailableException("it has not come so far", BETWEEN_TRIES);
-return new Page(page.batches().stream().map(Batch::parse).toList(), page.headHash());
+                BatchPage page = node.admin(ATTEMPT)
+                        .batchesAfter(
+                                history,
+                                head.writeTo(ByteBuffer.allocate(ChainHead.BYTES))
+                                        .array(),
+                                fresh);
+                if (mustFollow && page.batches().isEmpty())
+                    throw new UnavailableException("it has not come so far", BETWEEN_TRIES);
+                return new Page(page.batches().stream().map(Batch::parse).toList(), page.headHash());
             } catch (UnavailableException | MalformedBatchException e) {
                 if (tries >= nodes.size() && System.nanoTime() - deadlineNanos > 0) {
                     throw new CommandFailure(

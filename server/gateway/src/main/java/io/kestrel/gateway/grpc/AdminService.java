@@ -1,13 +1,12 @@
 package io.kestrel.gateway.grpc;
 
-import io.kestrel.gateway.call.Call;
-import io.kestrel.model.Consistency;
-import io.kestrel.model.BatchPage;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
-import io.kestrel.model.Position;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.model.BatchPage;
+import io.kestrel.model.Consistency;
 import io.kestrel.node.api.Administration;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
@@ -59,13 +58,12 @@ final class AdminService {
 
     private static AdminWire.BatchPage batches(
             AdmissionControl admission, Administration admin, AdminWire.BatchesRequest request, Call call) {
-FromWire.requireKnownFields(request);
+        FromWire.requireKnownFields(request);
         admission.requireHistory(FromWire.uuid("history", request.getHistory()));
         if (request.getFresh()) call.snapshot(Consistency.FRESH);
         BatchPage found = admin.batchesAfter(request.getAfter().toByteArray());
         var page = AdminWire.BatchPage.newBuilder().setHeadHash(found.headHash());
-        for (byte[] batch : found.batches())
-            page.addBatches(UnsafeByteOperations.unsafeWrap(batch));
+        for (byte[] batch : found.batches()) page.addBatches(UnsafeByteOperations.unsafeWrap(batch));
         return page.build();
     }
 

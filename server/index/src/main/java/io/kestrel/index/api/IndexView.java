@@ -1,7 +1,7 @@
 package io.kestrel.index.api;
 
-import java.util.List;
 import io.kestrel.model.Query;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

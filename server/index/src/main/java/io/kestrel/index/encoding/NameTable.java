@@ -1,9 +1,9 @@
 package io.kestrel.index.encoding;
 
-import java.util.function.Consumer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * Numbers names 0, 1, 2, … in the order they arrive. One thread adds while any number look up, without locks.

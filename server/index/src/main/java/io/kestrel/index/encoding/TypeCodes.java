@@ -1,7 +1,8 @@
 package io.kestrel.index.encoding;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Gives the log's first 1,023 event types a small number each, for good. Every posting carries its event's code, so
  * "these types on this tag" is answered from the tag's list alone. Later types share {@link #UNCODED}, which keeps this

@@ -1,12 +1,11 @@
 package io.kestrel.index.files;
 
-import io.kestrel.model.RuleSet;
-import io.kestrel.index.encoding.ControlValues;
-import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.api.KeyState;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
@@ -18,6 +17,7 @@ import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.IndexStore.Cache;
+import io.kestrel.model.RuleSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -155,13 +155,15 @@ public final class IndexFiles {
 
     public static byte[] encode(KeyState state, Varints.Writer out) {
         return switch (state) {
-            case KeyRange(long first, long last) -> out.add(first).add(last - first).take();
+            case KeyRange(long first, long last) ->
+                out.add(first).add(last - first).take();
             case KeyState.Closed closed -> ControlValues.encode(closed.answer());
         };
     }
 
     public RuleSet rules() {
-        return database.get(ControlValues.rulesKey(), value -> value == null ? RuleSet.EMPTY : ControlValues.decodeRules(value));
+        return database.get(
+                ControlValues.rulesKey(), value -> value == null ? RuleSet.EMPTY : ControlValues.decodeRules(value));
     }
 
     /** The names of the next few tags and types. */

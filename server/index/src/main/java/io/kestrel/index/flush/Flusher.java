@@ -1,6 +1,5 @@
 package io.kestrel.index.flush;
 
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.IndexCheckpoint;
@@ -12,6 +11,7 @@ import io.kestrel.index.memtable.Memtable;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.log.batch.ChainHead;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -217,7 +217,8 @@ public final class Flusher {
      */
     private ChainHead reopen(@Nullable ImmutableMemtable next) {
         return database.reopen(IndexCheckpoint.key(), stored -> {
-            ChainHead reached = stored == null ? origin : IndexCheckpoint.decode(stored).head();
+            ChainHead reached =
+                    stored == null ? origin : IndexCheckpoint.decode(stored).head();
             if (!reached.equals(memory.flushedHead()) && (next == null || !reached.equals(next.head()))) {
                 throw new DamagedIndexException("the index's files have gone back to position " + reached.position());
             }

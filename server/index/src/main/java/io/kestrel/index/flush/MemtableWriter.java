@@ -1,8 +1,7 @@
 package io.kestrel.index.flush;
 
-import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.api.KeyState;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.Varints;

@@ -1,6 +1,5 @@
 package io.kestrel.index.flush;
 
-import io.kestrel.model.RuleSet;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.PostingBlock;
@@ -11,6 +10,7 @@ import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Memtable;
 import io.kestrel.index.rocks.SortedFile;
+import io.kestrel.model.RuleSet;
 import org.rocksdb.RocksDBException;
 
 /** What a flush writes apart from keys, in the order of the files: sealed blocks, tails, type codes, the checkpoint. */
@@ -46,7 +46,8 @@ final class PostingFiles {
             for (int code = 1; code <= frozen.checkpoint().typeCodesAssigned(); code++)
                 file.put(IndexFiles.typeCodeKey(code), typeCodes.name(code));
             file.put(IndexCheckpoint.key(), frozen.checkpoint().encode());
-if (frozen.newRules() instanceof RuleSet rules) file.put(ControlValues.rulesKey(), ControlValues.encode(rules));
+            if (frozen.newRules() instanceof RuleSet rules)
+                file.put(ControlValues.rulesKey(), ControlValues.encode(rules));
         }
     }
 

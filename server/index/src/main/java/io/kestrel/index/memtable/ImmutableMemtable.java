@@ -1,9 +1,9 @@
 package io.kestrel.index.memtable;
 
-import org.jspecify.annotations.Nullable;
-import io.kestrel.model.RuleSet;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.RuleSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A memtable that takes no more events.
@@ -11,7 +11,10 @@ import io.kestrel.log.batch.ChainHead;
  * @param checkpoint where the files end once they hold it
  * @param newRules the rules at its end, if they changed in it
  */
-public record ImmutableMemtable(Memtable memtable, IndexCheckpoint checkpoint, @Nullable RuleSet newRules) {
+public record ImmutableMemtable(
+        Memtable memtable,
+        IndexCheckpoint checkpoint,
+        @Nullable RuleSet newRules) {
     public ChainHead head() {
         return checkpoint.head();
     }

@@ -1,14 +1,14 @@
 package io.kestrel.index.memtable;
 
-import io.kestrel.model.AppendResult.Declined;
-import io.kestrel.index.encoding.ControlValues;
-import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.api.KeyState;
 import io.kestrel.index.encoding.ArrayGrowth;
+import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.NameTable;
 import io.kestrel.index.encoding.TypeFilter;
+import io.kestrel.model.AppendResult.Declined;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -73,7 +73,8 @@ public final class Memtable {
 
     void addClosedKey(Name key, Declined answer) {
         byte[] value = ControlValues.encode(answer);
-        if (closedCount == closedKeys.length) closedKeys = Arrays.copyOf(closedKeys, ArrayGrowth.toHold(closedCount + 1));
+        if (closedCount == closedKeys.length)
+            closedKeys = Arrays.copyOf(closedKeys, ArrayGrowth.toHold(closedCount + 1));
         closedKeys[closedCount] = value;
         closedBytes += ARRAY_OVERHEAD_BYTES + value.length;
         addKey(key.bytes, 0, key.bytes.length, key.hash, ~(long) closedCount++);
@@ -132,10 +133,18 @@ public final class Memtable {
     }
 
     public long usedBytes() {
-        return terms.usedBytes() + postings.usedBytes() + keys.usedBytes() + (long) keys.size() * Long.BYTES + closedBytes;
+        return terms.usedBytes()
+                + postings.usedBytes()
+                + keys.usedBytes()
+                + (long) keys.size() * Long.BYTES
+                + closedBytes;
     }
 
     long heapBytes() {
-        return terms.heapBytes() + postings.heapBytes() + keys.heapBytes() + (long) keyRanges.length * Long.BYTES + closedBytes;
+        return terms.heapBytes()
+                + postings.heapBytes()
+                + keys.heapBytes()
+                + (long) keyRanges.length * Long.BYTES
+                + closedBytes;
     }
 }

@@ -1,17 +1,17 @@
 package io.kestrel.index.memtable;
 
-import io.kestrel.model.RuleSet;
-import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.index.encoding.Name;
-import io.kestrel.index.encoding.IndexCheckpoint;
-import io.kestrel.index.api.IndexHead;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexClosedException;
+import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.RuleSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,8 +65,8 @@ public final class MemtableList {
         this.typeCodes = typeCodes;
         this.requireSound = requireSound;
         this.end = flushed;
-this.activeAfter = flushed.chain();
-this.flushedHead = flushed.chain();
+        this.activeAfter = flushed.chain();
+        this.flushedHead = flushed.chain();
         this.active = new Memtable(flushed.chain().position());
         this.layers = new Layers(List.of(active), flushed.chain().position(), horizon);
     }
@@ -159,7 +159,7 @@ this.flushedHead = flushed.chain();
 
     /** How many immutable memtables are not in the files. */
     public int memtablesToFlush() {
-return toFlush;
+        return toFlush;
     }
 
     private boolean isActiveEmpty() {
@@ -169,10 +169,10 @@ return toFlush;
     private void freeze() {
         if (isActiveEmpty()) return;
         var checkpoint = new IndexCheckpoint(head(), typeCodes.assigned(), end.closedKeys());
-unflushed.add(new ImmutableMemtable(active, checkpoint, activeChangesRules ? end.rules() : null));
-toFlush = unflushed.size();
-activeAfter = head();
-activeChangesRules = false;
+        unflushed.add(new ImmutableMemtable(active, checkpoint, activeChangesRules ? end.rules() : null));
+        toFlush = unflushed.size();
+        activeAfter = head();
+        activeChangesRules = false;
         active = closed ? new Memtable(head().position()) : active.successor(head().position());
         activeFull = 0;
         layers = layers.withNewMemtable(active);
@@ -199,8 +199,8 @@ activeChangesRules = false;
         lock.lock();
         try {
             flushedHead = unflushed.remove().head();
-layers = layers.withFlushedThrough(flushedHead.position());
-toFlush = unflushed.size();
+            layers = layers.withFlushedThrough(flushedHead.position());
+            toFlush = unflushed.size();
             horizons.add(horizon);
             dropFlushedMemtables();
             changed.signalAll();

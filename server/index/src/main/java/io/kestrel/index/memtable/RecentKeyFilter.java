@@ -19,9 +19,7 @@ public record RecentKeyFilter(long fromMillis, long untilMillis, long[] hashes) 
 
     public boolean mayHold(Name key) {
         // A key with no time sorts before them all.
-long time = KeyNames.time(key.bytes, 0);
-        return time < fromMillis
-                || time >= untilMillis
-                || Arrays.binarySearch(hashes, key.hash) >= 0;
+        long time = KeyNames.time(key.bytes, 0);
+        return time < fromMillis || time >= untilMillis || Arrays.binarySearch(hashes, key.hash) >= 0;
     }
 }

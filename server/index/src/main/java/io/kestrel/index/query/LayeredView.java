@@ -1,10 +1,9 @@
 package io.kestrel.index.query;
 
-import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.IndexHead;
-import java.util.List;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.api.KeyState;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
@@ -12,10 +11,12 @@ import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.model.Query;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A view is only a position. Each question finds out afresh which events are in memory and which in the files. */
-public record LayeredView(IndexHead end, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes)
+public record LayeredView(
+        IndexHead end, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes)
         implements IndexView {
     private static final long[] NOTHING = {};
 

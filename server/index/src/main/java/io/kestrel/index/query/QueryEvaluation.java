@@ -43,7 +43,8 @@ final class QueryEvaluation {
     long balance(String tag, List<String> taken, List<String> returned) {
         TypeFilter plus = filterFor(taken);
         TypeFilter minus = returned.isEmpty() ? TypeFilter.NONE : filterFor(returned);
-        if (plus != null && minus != null) return history(Name.tag(tag)).balance(plus, minus, walk.after(), walk.through());
+        if (plus != null && minus != null)
+            return history(Name.tag(tag)).balance(plus, minus, walk.after(), walk.through());
         long back = returned.isEmpty() ? 0 : count(new Query.Item(returned, List.of(tag)));
         return count(new Query.Item(taken, List.of(tag))) - back;
     }

@@ -37,7 +37,9 @@ final class TermHistory {
             balance = rankInFiles(split, plus, minus) - rankInFiles(after, plus, minus);
         }
         if (split >= through) return balance;
-        for (int index = layers.memtableAt(split + 1); index < layers.memtables().size(); index++) {
+        for (int index = layers.memtableAt(split + 1);
+                index < layers.memtables().size();
+                index++) {
             Memtable memtable = layers.memtables().get(index);
             if (memtable.after >= through) break;
             int number = memtable.terms.find(term);

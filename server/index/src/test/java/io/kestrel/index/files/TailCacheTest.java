@@ -1,12 +1,12 @@
 package io.kestrel.index.files;
 
-import io.kestrel.index.encoding.IndexCheckpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.History;
 import io.kestrel.index.SimulatedFiles;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.files.IndexFiles.Tail;
@@ -29,7 +29,10 @@ class TailCacheTest {
         var tailCache = new TailCache(1 << 10, 10);
         var tail = new Tail(
                 FAN, PostingBlock.EMPTY.shortened(memtableWithFanAt(0, 7).run(0, 10), 2), 10, false);
-        var flushed = new ImmutableMemtable(memtableWithFanAt(10, 15), new IndexCheckpoint(new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1, 0), null);
+        var flushed = new ImmutableMemtable(
+                memtableWithFanAt(10, 15),
+                new IndexCheckpoint(new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1, 0),
+                null);
 
         tailCache.update(flushed, new TermBloomFilter(64, 10), true, new FlushRateLimiter(1, () -> 1));
         tailCache.offer(tail);

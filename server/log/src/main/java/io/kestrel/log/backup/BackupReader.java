@@ -1,11 +1,11 @@
 package io.kestrel.log.backup;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads a backup from its first event, and checks every byte on the way. It changes nothing. */
 public final class BackupReader {
@@ -35,15 +35,15 @@ public final class BackupReader {
 
     /** Reads the batches that end at or before {@code position}, so no append is split. It needs no manifest. */
     public static void readThrough(Path folder, long position, Consumer<Batch> reader) {
-        var reached = new AtomicReference<>(ChainHead.EMPTY);
+        var reached = new AtomicLong();
         try {
             walk(folder, head -> head.position() > position, batch -> {
-                reached.set(batch.head());
+                reached.set(batch.lastPosition());
                 if (batch.lastPosition() <= position) reader.accept(batch);
             });
         } catch (BackupException endOrDamage) {
             // Beyond the last event that was asked for it reads on only to keep whatever control records it can.
-            if (reached.get().position() < position) throw endOrDamage;
+            if (reached.get() < position) throw endOrDamage;
         }
     }
 

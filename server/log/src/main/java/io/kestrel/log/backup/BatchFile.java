@@ -1,6 +1,5 @@
 package io.kestrel.log.backup;
 
-import java.util.function.Predicate;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.MalformedBatchException;
@@ -12,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One file of a backup: batches, each after its length. It is named by its first position, and never changes. */
 final class BatchFile {
@@ -23,7 +23,8 @@ final class BatchFile {
 
     /** A file of control records alone leaves its first position to the next file, which adds the time of the head before it. */
     private static Path laterAtSamePosition(Path folder, ChainHead before) {
-        return folder.resolve(String.format(Locale.ROOT, "%020d.%d.batches", before.position() + 1, before.timestampMillis()));
+        return folder.resolve(
+                String.format(Locale.ROOT, "%020d.%d.batches", before.position() + 1, before.timestampMillis()));
     }
 
     static Path toRead(Path folder, ChainHead before) {

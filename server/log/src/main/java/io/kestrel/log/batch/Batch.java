@@ -52,7 +52,12 @@ public final class Batch {
     }
 
     /** Gives the appends their positions. If the clock went back, the batch takes the time of {@code previous}. */
-    public static Batch seal(ChainHead previous, long term, long timestampMillis, List<EncodedAppend> appends, List<ControlRecord> records) {
+    public static Batch seal(
+            ChainHead previous,
+            long term,
+            long timestampMillis,
+            List<EncodedAppend> appends,
+            List<ControlRecord> records) {
         check(!appends.isEmpty() || !records.isEmpty(), "a batch holds something");
         byte[] control = ControlCodec.encode(records);
         int size = HEADER_BYTES + control.length;
@@ -103,7 +108,8 @@ public final class Batch {
         int version = Bytes.getInt(bytes, VERSION);
         if (version > EntryFormat.NEWEST && digest(bytes).equals(getHash(bytes, HASH)))
             throw new NewerFormatException("a batch of events", version, EntryFormat.NEWEST);
-        if (version < EntryFormat.OLDEST || version > EntryFormat.NEWEST) throw new MalformedBatchException("unknown format version " + version);
+        if (version < EntryFormat.OLDEST || version > EntryFormat.NEWEST)
+            throw new MalformedBatchException("unknown format version " + version);
         int eventCount = Bytes.getInt(bytes, EVENT_COUNT);
         long first = Bytes.getLong(bytes, FIRST_POSITION);
         if (eventCount < 0 || eventCount > bytes.length / EventRecord.HEADER_BYTES) {
@@ -114,7 +120,8 @@ public final class Batch {
         }
         var batch = new Batch(bytes, locateEvents(bytes, eventCount));
         boolean hasRecords = batch.endOfEvents() < bytes.length;
-        if (hasRecords && version < EntryFormat.CONTROL_RECORDS) throw new MalformedBatchException("bytes follow the last event");
+        if (hasRecords && version < EntryFormat.CONTROL_RECORDS)
+            throw new MalformedBatchException("bytes follow the last event");
         if (!hasRecords && eventCount == 0) throw new MalformedBatchException("it holds nothing");
         return batch;
     }

@@ -1,7 +1,7 @@
 package io.kestrel.log.read;
 
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.SegmentCatalog;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +39,11 @@ public final class BatchCursor {
     /** Any number of batches without events may follow the last event, so it steps over them in growing strides. */
     private long lastEntryThrough() {
         boolean atOrigin = through.position() <= reader.fingerprint(0).chain().position();
-        long last = atOrigin ? 0 : reader.recordHolding(through.position()).header().index();
+        long last =
+                atOrigin ? 0 : reader.recordHolding(through.position()).header().index();
         for (long stride = 1; stride > 0; ) {
-            if (last + stride <= catalog.tip().index() && !through.isBefore(reader.fingerprint(last + stride).chain())) {
+            if (last + stride <= catalog.tip().index()
+                    && !through.isBefore(reader.fingerprint(last + stride).chain())) {
                 last += stride;
                 stride *= 2;
             } else {

@@ -83,7 +83,9 @@ class BackupFolderTest {
             writer.add(foreign);
             writer.finish();
             assertThatThrownBy(() -> writer.add(batches.get(1))).isInstanceOf(BackupException.class);
-            assertThatThrownBy(() -> writer.requireEndsWith(batches.getFirst().hash().toString())).isInstanceOf(BackupException.class);
+            assertThatThrownBy(() ->
+                            writer.requireEndsWith(batches.getFirst().hash().toString()))
+                    .isInstanceOf(BackupException.class);
             assertThatThrownBy(() -> BackupWriter.open(other, HISTORY, TWO_BATCHES))
                     .hasMessageContaining("Another backup");
         }

@@ -1,9 +1,9 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
@@ -93,7 +93,8 @@ final class Answers {
         List<AppendResult> compared = new ArrayList<>(answers);
         for (int member = 0; member < answers.size(); member++) {
             if (answers.get(member) instanceof Committed earlier
-                    && earlier.duplicate() && !group.members().get(member).isAbandon()
+                    && earlier.duplicate()
+                    && !group.members().get(member).isAbandon()
                     && !holds(earlier, group.members().get(member).events())) {
                 String message =
                         "was committed at positions %s to %s with different events. Use a new key for a new append.";
@@ -117,7 +118,8 @@ final class Answers {
 
     private static boolean lostOutright(Verdict verdict) {
         for (AppendResult answer : verdict.answers()) {
-            if (answer instanceof AppendResult.Conflict || (answer instanceof Declined declined && !declined.duplicate())) return true;
+            if (answer instanceof AppendResult.Conflict
+                    || (answer instanceof Declined declined && !declined.duplicate())) return true;
         }
         return false;
     }

@@ -1,15 +1,15 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.UnavailableException;
-import io.kestrel.model.Position;
-import io.kestrel.model.RuleSet;
-import io.kestrel.model.RuleChange;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleSet;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.read.ReadIndex;
@@ -73,9 +73,7 @@ public final class Appends implements AutoCloseable {
         this.doorman = new Doorman(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
         forwarder.serve(PeerServices.RELAYED_APPEND, pending -> accept(pending, forwarder::forward));
-        forwarder.serve(
-                PeerServices.APPEND,
-                pending -> accept(pending, _ -> pending.giveUp(Unavailable.noLeader())));
+        forwarder.serve(PeerServices.APPEND, pending -> accept(pending, _ -> pending.giveUp(Unavailable.noLeader())));
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
@@ -84,20 +82,33 @@ public final class Appends implements AutoCloseable {
 
     /** Gives the position after which the change holds. */
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return accept(new PendingAppend(change, caller), doorman::screen).thenApply(answers -> switch (answers.getFirst()) {
-            case AppendResult.Declined keyClosed -> keyClosed.position();
-            case AppendResult.Refused refused -> throw new UnavailableException(refused.reason(), refused.retryAfter());
-            case AppendResult.Unknown unknown -> throw new UnavailableException("the rule may or may not change: " + unknown.reason(), Unavailable.leaderChanged().retryAfter());
-            case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
-            case AppendResult.Committed _, AppendResult.Conflict _ -> throw InvalidRequestException.malformed("key", "is in use; choose another");
-        });
+        return accept(new PendingAppend(change, caller), doorman::screen)
+                .thenApply(answers -> switch (answers.getFirst()) {
+                    case AppendResult.Declined keyClosed -> keyClosed.position();
+                    case AppendResult.Refused refused ->
+                        throw new UnavailableException(refused.reason(), refused.retryAfter());
+                    case AppendResult.Unknown unknown ->
+                        throw new UnavailableException(
+                                "the rule may or may not change: " + unknown.reason(),
+                                Unavailable.leaderChanged().retryAfter());
+                    case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
+                    case AppendResult.Committed _, AppendResult.Conflict _ ->
+                        throw InvalidRequestException.malformed("key", "is in use; choose another");
+                });
     }
 
     /** The number of rules, and what those that this node has applied as the leader have been doing. */
     public Map<String, Object> ruleDetails(RuleSet rules) {
         List<Map<String, Object>> active = commitLoop.ruleActivity().report(rules, RULES_SHOWN, HOT_TAGS_SHOWN).stream()
-                .map(rule -> Map.<String, Object>of("name", rule.name(), "declined", rule.declined(), "hotTags", rule.hotTags().stream()
-                        .map(hot -> Map.of("tag", hot.tag(), "balance", hot.balance(), "atMost", hot.atMost())).toList()))
+                .map(rule -> Map.<String, Object>of(
+                        "name",
+                        rule.name(),
+                        "declined",
+                        rule.declined(),
+                        "hotTags",
+                        rule.hotTags().stream()
+                                .map(hot -> Map.of("tag", hot.tag(), "balance", hot.balance(), "atMost", hot.atMost()))
+                                .toList()))
                 .toList();
         return Map.of("count", rules.size(), "active", active);
     }
@@ -131,8 +142,7 @@ public final class Appends implements AutoCloseable {
         return admission.heldBytes();
     }
 
-    private CompletableFuture<List<AppendResult>> accept(
-            PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
+    private CompletableFuture<List<AppendResult>> accept(PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
         if (!readiness.isReady()) {
             pending.giveUp(readiness.refusal());
         } else if (!admission.admit(pending)) {

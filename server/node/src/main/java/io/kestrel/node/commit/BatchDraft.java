@@ -20,7 +20,8 @@ final class BatchDraft {
         for (int member = 0; member < verdict.accepted(); member++) appends.add(pending.encoded(member));
         if (!verdict.closesKey()) return;
         String key = pending.group.members().get(verdict.accepted()).key();
-        records.add(new ControlRecord.KeyClosed(key, (Declined) verdict.answers().get(verdict.accepted())));
+        records.add(
+                new ControlRecord.KeyClosed(key, (Declined) verdict.answers().get(verdict.accepted())));
         if (pending.ruleChange instanceof RuleChange change) {
             ControlRecord record = change.rule() instanceof Rule rule
                     ? new ControlRecord.RuleAdded(rule)

@@ -1,24 +1,23 @@
 package io.kestrel.node.commit;
 
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Limits;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
-import io.kestrel.sequencer.Sequencer;
-import io.kestrel.sequencer.RuleActivity;
-import io.kestrel.index.api.IndexView;
-import static io.kestrel.model.Invariants.check;
-
-import io.kestrel.consensus.Consensus;
-import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.RuleActivity;
+import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.Verdict;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -27,7 +26,6 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -174,7 +172,9 @@ final class CommitLoop implements AutoCloseable {
             pending.giveUp(Unavailable.notUpgraded());
         } else if (pending.ruleChange instanceof RuleChange change && isOneTooMany(change, sequencer.rules())) {
             pending.complete(List.of(new Invalid(
-                    Invalid.Kind.TOO_LARGE, "name", "a cluster may have " + Limits.RULES + " rules; remove some first")));
+                    Invalid.Kind.TOO_LARGE,
+                    "name",
+                    "a cluster may have " + Limits.RULES + " rules; remove some first")));
         } else if (!sequencer.canAdmit(pending.findings)) {
             sequencerRules = sequencer.rules();
             resolveAgain.accept(pending);

@@ -1,7 +1,6 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
@@ -50,8 +49,8 @@ final class Doorman {
         // The key comes before the condition, and it may have been acknowledged just beyond this node's head.
         readIndex
                 .get(pending.caller)
-                .thenCompose(head ->
-                        indexed.reach(head.position(), head.timestampMillis(), pending.giveUpNanos()).thenApply(_ -> turnAway(pending, head)))
+                .thenCompose(head -> indexed.reach(head.position(), head.timestampMillis(), pending.giveUpNanos())
+                        .thenApply(_ -> turnAway(pending, head)))
                 .whenComplete((turnedAway, _) -> {
                     if (!Boolean.TRUE.equals(turnedAway)) toLeader.accept(pending);
                 });

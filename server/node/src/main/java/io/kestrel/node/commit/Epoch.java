@@ -1,12 +1,12 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.sequencer.RuleActivity;
-import io.kestrel.index.api.IndexView;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.WindowSize;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One unbroken chain of batches from one leader. It ends with the term, or when a batch is dropped, since every later

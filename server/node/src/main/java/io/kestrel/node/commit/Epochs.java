@@ -4,7 +4,6 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Deadlines;
-import io.kestrel.sequencer.WindowSize;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,12 +27,7 @@ final class Epochs {
     private volatile @Nullable Epoch current;
     private @Nullable Epoch previous;
 
-    Epochs(
-            Consensus consensus,
-            AppliedLog applied,
-            Answers answers,
-            Deadlines deadlines,
-            Runnable onChange) {
+    Epochs(Consensus consensus, AppliedLog applied, Answers answers, Deadlines deadlines, Runnable onChange) {
         this.consensus = consensus;
         this.applied = applied;
         this.answers = answers;

@@ -1,24 +1,22 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.protocol.AdminWire;
-import io.kestrel.protocol.RuleWire;
-import io.kestrel.model.RuleChange;
-import com.google.protobuf.Message;
-import java.util.function.Function;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerCallException;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.RuleChange;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import java.io.UncheckedIOException;
@@ -28,7 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Carries an append from a follower to the leader, or from a read replica to its parent. Calls that are ready together share a write. */
 final class Forwarder {
@@ -81,11 +79,12 @@ final class Forwarder {
             Caller caller = Caller.within(in.getLong(), Duration.ofNanos(in.getLong()));
             try {
                 PendingAppend pending = in.get() == GROUP
- ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
- : new PendingAppend(RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in)), caller);
+                        ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
+                        : new PendingAppend(RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in)), caller);
                 CompletableFuture<List<AppendResult>> answered = HeapLimits.hasRoomFor(request.length - HEADER_BYTES)
                         ? appendHere.apply(pending)
-                        : CompletableFuture.completedFuture( pending.group.answerAll(HeapLimits.tooSmall().asRefusal()));
+                        : CompletableFuture.completedFuture(
+                                pending.group.answerAll(HeapLimits.tooSmall().asRefusal()));
                 return answered.thenApply(answers -> ToWire.groupResult(answers).toByteArray());
             } catch (InvalidProtocolBufferException malformed) {
                 return CompletableFuture.failedFuture(malformed);
@@ -94,9 +93,14 @@ final class Forwarder {
     }
 
     private static byte[] encode(PendingAppend pending, long client, long nanosLeft) {
-        Message wire = pending.ruleChange instanceof RuleChange change ? RuleWire.toWire(change) : ToWire.group(pending.group);
+        Message wire =
+                pending.ruleChange instanceof RuleChange change ? RuleWire.toWire(change) : ToWire.group(pending.group);
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + wire.getSerializedSize());
-        return out.putLong(client).putLong(nanosLeft).put(pending.ruleChange == null ? GROUP : RULE_CHANGE).put(wire.toByteArray()).array();
+        return out.putLong(client)
+                .putLong(nanosLeft)
+                .put(pending.ruleChange == null ? GROUP : RULE_CHANGE)
+                .put(wire.toByteArray())
+                .array();
     }
 
     private static List<AppendResult> decodeAnswers(byte[] reply) {

@@ -1,7 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.model.RuleChange;
-import io.kestrel.model.Limit;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -10,8 +8,10 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
+import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;
@@ -155,7 +155,8 @@ final class PendingAppend implements Deadlines.Watched {
 
     private static boolean mayCloseKey(Group group) {
         for (int i = 0; i < group.members().size(); i++) {
-            if (group.members().get(i).isAbandon() || !group.members().get(i).limits().isEmpty()) return true;
+            if (group.members().get(i).isAbandon()
+                    || !group.members().get(i).limits().isEmpty()) return true;
         }
         return false;
     }

@@ -1,7 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.sequencer.History;
-import java.util.function.Function;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -16,10 +14,12 @@ import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.History;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 
 /** Asks the index about an append's keys, clauses and balances. This is the only step of an append that may read the disk. */
 final class Resolver {
@@ -56,7 +56,11 @@ final class Resolver {
         try {
             IndexView view = indexed.view();
             if (commitLoop.isBacklogged() || !isSmall(pending)) resolveInPool(pending, false);
-            else passOn(pending, briefly(view, history -> pending.findings.advance(history, commitLoop.rules(view))), false);
+            else
+                passOn(
+                        pending,
+                        briefly(view, history -> pending.findings.advance(history, commitLoop.rules(view))),
+                        false);
         } catch (OutOfTimeException _) {
             resolveInPool(pending, false);
         } catch (RuntimeException failure) {
@@ -113,7 +117,10 @@ final class Resolver {
                     while (commitLoop.isBacklogged() && !pending.isAnswered()) LockSupport.parkNanos(BACKLOG_NANOS);
                     if (pending.isAnswered()) return pending;
                     IndexView view = indexed.view();
-                    passOn(pending, pending.findings.advance(new IndexHistory(view), commitLoop.rules(view)), headIsConfirmed);
+                    passOn(
+                            pending,
+                            pending.findings.advance(new IndexHistory(view), commitLoop.rules(view)),
+                            headIsConfirmed);
                     return pending;
                 })
                 .whenComplete((_, failure) -> {

@@ -13,7 +13,8 @@ import java.util.Set;
 public record FreshHead(long position, long timestampMillis, Set<Integer> queuedContests) {
     byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES * queuedContests.size())
-                .putLong(position).putLong(timestampMillis);
+                .putLong(position)
+                .putLong(timestampMillis);
         queuedContests.forEach(out::putInt);
         return out.array();
     }
@@ -21,7 +22,7 @@ public record FreshHead(long position, long timestampMillis, Set<Integer> queued
     static FreshHead decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         long position = in.getLong();
-long timestampMillis = in.getLong();
+        long timestampMillis = in.getLong();
         Set<Integer> queued = new HashSet<>();
         while (in.hasRemaining()) queued.add(in.getInt());
         return new FreshHead(position, timestampMillis, queued);

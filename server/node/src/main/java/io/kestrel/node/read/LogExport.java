@@ -1,16 +1,15 @@
 package io.kestrel.node.read;
 
-import java.nio.ByteBuffer;
-import io.kestrel.log.batch.ChainHash;
-import io.kestrel.log.batch.ChainHead;
-import io.kestrel.model.BatchPage;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.BatchPage;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Unavailable;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +21,9 @@ public final class LogExport {
     private LogExport() {}
 
     public static BatchPage after(LocalState state, byte[] encodedHead) {
-if (encodedHead.length != ChainHead.BYTES) throw InvalidRequestException.malformed("after", "must be " + ChainHead.BYTES + " bytes");
-ChainHead after = ChainHead.readFrom(ByteBuffer.wrap(encodedHead));
+        if (encodedHead.length != ChainHead.BYTES)
+            throw InvalidRequestException.malformed("after", "must be " + ChainHead.BYTES + " bytes");
+        ChainHead after = ChainHead.readFrom(ByteBuffer.wrap(encodedHead));
         state.readiness().require();
         ChainHead head = state.applied().head();
         if (head.isBefore(after)) throw Unavailable.behind(after.position());

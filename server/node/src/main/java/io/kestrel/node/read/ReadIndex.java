@@ -79,7 +79,8 @@ public final class ReadIndex {
         // position.
         return consensus
                 .confirmLeadership()
-                .thenApply(_ -> applied.head()).thenApply(head -> new FreshHead(head.position(), head.timestampMillis(), queuedContests));
+                .thenApply(_ -> applied.head())
+                .thenApply(head -> new FreshHead(head.position(), head.timestampMillis(), queuedContests));
     }
 
     private CompletableFuture<FreshHead> joinNextQuestion() {

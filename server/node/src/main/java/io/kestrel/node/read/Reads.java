@@ -1,16 +1,16 @@
 package io.kestrel.node.read;
 
-import io.kestrel.model.AppendResult;
-import io.kestrel.model.RuleViolations;
-import io.kestrel.model.RuleList;
-import io.kestrel.model.Rule;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Snapshot;
@@ -88,7 +88,10 @@ public final class Reads {
         return switch (consistency) {
             case Consistency.AtLeast(Position position) -> indexed.reach(position.value(), caller.deadlineNanos());
             case Consistency.Fresh() ->
-                readIndex.get(caller).thenCompose(head -> indexed.reach(head.position(), head.timestampMillis(), caller.deadlineNanos()));
+                readIndex
+                        .get(caller)
+                        .thenCompose(
+                                head -> indexed.reach(head.position(), head.timestampMillis(), caller.deadlineNanos()));
         };
     }
 

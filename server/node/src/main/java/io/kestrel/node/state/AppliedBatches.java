@@ -1,9 +1,7 @@
 package io.kestrel.node.state;
 
-import io.kestrel.log.batch.ChainHead;
-import static io.kestrel.model.Invariants.check;
-
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.BatchCursor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,17 +1,17 @@
 package io.kestrel.node.state;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.kestrel.log.batch.ChainHash;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.EventPack;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public final class AppliedLog {
     public synchronized boolean apply(long index, Batch batch) {
         if (!head.accepts(batch)) return false;
         if (batch.eventCount() > 0) byFirstPosition.put(batch.firstPosition(), batch);
-byPreviousHash.put(batch.previousHash(), batch);
+        byPreviousHash.put(batch.previousHash(), batch);
         notYetDurable.addLast(new Recent(index, batch));
         bytesHeld += BATCH_OVERHEAD_BYTES + batch.bytes().length;
         head = batch.head();
@@ -80,7 +80,8 @@ byPreviousHash.put(batch.previousHash(), batch);
 
     /** Whether the applied log ends in this head, or has passed through it. */
     public boolean holds(ChainHead earlier) {
-        return earlier.equals(head) || (new AppliedBatches(this, earlier).next() instanceof Batch next && earlier.accepts(next));
+        return earlier.equals(head)
+                || (new AppliedBatches(this, earlier).next() instanceof Batch next && earlier.accepts(next));
     }
 
     @Nullable
@@ -127,7 +128,7 @@ byPreviousHash.put(batch.previousHash(), batch);
         }
         while (bytesHeld > memoryBytes && durable.pollFirst() instanceof Batch oldest) {
             if (oldest.eventCount() > 0) byFirstPosition.remove(oldest.firstPosition());
-byPreviousHash.remove(oldest.previousHash());
+            byPreviousHash.remove(oldest.previousHash());
             bytesHeld -= BATCH_OVERHEAD_BYTES + oldest.bytes().length;
         }
         waitingForDisk = bytesHeld > 4 * memoryBytes;

@@ -1,14 +1,14 @@
 package io.kestrel.node.state;
 
-import io.kestrel.index.api.KeyState;
-import io.kestrel.model.AppendResult;
-import java.util.List;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.api.KeyState;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.sequencer.History;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The index, as the sequencer's {@link History}. */

@@ -1,8 +1,8 @@
 package io.kestrel.node.state;
 
+import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.index.api.IndexView;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import java.util.ArrayList;
@@ -20,7 +20,8 @@ public final class IndexedLog {
 
     private final Deadlines deadlines;
     private final Executor waking;
-    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::timestampMillis));
+    private final PriorityQueue<Waiter> waiters =
+            new PriorityQueue<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::timestampMillis));
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private int tidyAtSize;
     private volatile @Nullable IndexView view;
@@ -79,7 +80,7 @@ public final class IndexedLog {
     /** Ignores a view behind one shown before, as they are during a rebuild. */
     void publish(IndexView newest) {
         ChainHead chain = newest.end().chain();
-if (chain.isBefore(head)) return;
+        if (chain.isBefore(head)) return;
         List<Waiter> reached = new ArrayList<>();
         synchronized (waiters) {
             view = newest;

@@ -1,12 +1,12 @@
 package io.kestrel.node.state;
 
-import org.jspecify.annotations.Nullable;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.work.Unavailable;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this node may answer clients. An old copy of a disk looks like any other restart, so a node must first apply

@@ -1,7 +1,5 @@
 package io.kestrel.node.tree;
 
-import org.jspecify.annotations.Nullable;
-import io.kestrel.node.read.FreshHead;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.batch.Batch;
@@ -11,6 +9,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Member;
+import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.work.Loop;
 import java.time.Duration;
@@ -22,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the committed log from a read replica's parent, checks that it continues this one, and applies it. */
 final class ReplicaFetcher implements AutoCloseable {
@@ -69,7 +68,9 @@ final class ReplicaFetcher implements AutoCloseable {
 
     /** Whether a parent has vouched for all of this log, and it reaches a fresh head obtained since this node started. */
     boolean hasCaughtUp() {
-        return freshHead instanceof FreshHead fresh && verified instanceof ChainHead head && !head.isBefore(fresh.position(), fresh.timestampMillis());
+        return freshHead instanceof FreshHead fresh
+                && verified instanceof ChainHead head
+                && !head.isBefore(fresh.position(), fresh.timestampMillis());
     }
 
     void onPlaceChanged() {

@@ -33,7 +33,8 @@ public final class Unavailable {
     }
 
     public static UnavailableException notUpgraded() {
-        return new UnavailableException("limits, rules and abandon need every voter to be upgraded first", Duration.ofSeconds(1));
+        return new UnavailableException(
+                "limits, rules and abandon need every voter to be upgraded first", Duration.ofSeconds(1));
     }
 
     public static UnavailableException timedOut() {
