@@ -65,3 +65,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With `--tokens` and no `--tls`, anyone could join as a read replica, read the log and append. Such a node no longer starts. `TlsTest.aNodeDoesNotStartWithAnOpenDoorOrUnusableSecrets`
 - A node on loopback took any `Host` and `Origin`, so a web page could read and append through its reader's browser. `WebPageTest`
 - Every user of the machine could read data folders and backups, and no log line said who had used admin rights or been denied. `TokensTest.probesNeedNoTokenMetricsNeedNoReaderAndTheLogNamesWhoDidWhat`
+- A read token could make a node exit for want of memory: a stream's first message was free, gzip counted as on the wire, and a charge ended while its request was still held. `HostileReaderTest`
+- An append that timed out was no longer charged, though a queue still held it. `FairPoolTest.workInTheQueueStaysChargedAfterItsCallerHasBeenAnswered`
+- Compressed messages were inflated whole on the event loop, so a trickle of them starved its other connections. `ExchangeTest.compressedMessagesAreChargedAsInflatedAndKeepTheirOrder`
+- A query whose tags shared a `String.hashCode` cost seconds of processor time. `LayeringTest.namesThatClientsChooseStayOutOfTheImmutableSetsAndMaps`

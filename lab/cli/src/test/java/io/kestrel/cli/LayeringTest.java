@@ -17,6 +17,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.kestrel.model.Event;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -26,9 +27,12 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** The rules for what may depend on what, and for names. */
@@ -176,6 +180,22 @@ class LayeringTest {
                         FileOutputStream.class,
                         RandomAccessFile.class,
                         MappedByteBuffer.class)
+                .check(KESTREL);
+    }
+
+    /** Unlike a HashMap, they probe in a line, so n names that share a hash cost n² comparisons. An event's metadata is few. */
+    @Test
+    void namesThatClientsChooseStayOutOfTheImmutableSetsAndMaps() {
+        noClasses()
+                .that(not(equivalentTo(Event.class)))
+                .and()
+                .resideInAnyPackage(packages("model", "protocol", "sequencer", "index", "gateway"))
+                .should()
+                .callMethod(Set.class, "copyOf", Collection.class)
+                .orShould()
+                .callMethod(Map.class, "copyOf", Map.class)
+                .orShould()
+                .callMethod(Collectors.class, "toUnmodifiableSet")
                 .check(KESTREL);
     }
 

@@ -39,9 +39,9 @@ public final class Gateway implements AutoCloseable {
         var grpcLoops = new Transport("kestrel-gateway", options.eventLoops());
         var httpLoops = new Transport("kestrel-http", options.httpLoops());
         var transports = List.of(grpcLoops, httpLoops);
-        var admission = new AdmissionControl(store, options.bytesInFlight());
+        var admission = new AdmissionControl(store);
         var accessControl = new AccessControl(
-                new PreAuthLimiter(Transport.mostConnections(), options.bytesInFlight()),
+                new PreAuthLimiter(Transport.mostConnections(), store.memory().totalBytes() / 3),
                 options.tls(),
                 options.tokens(),
                 new SiteCheck(options.hostNames(), options.tokens()),
@@ -70,7 +70,7 @@ public final class Gateway implements AutoCloseable {
         return http.address();
     }
 
-    /** What arriving and unanswered requests and unwritten answers hold now. */
+    /** What connections, requests and unwritten answers hold now. */
     public long bytesInFlight() {
         return admission.bytesInFlight();
     }

@@ -7,11 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a node listens for clients, and how much it spends on them. Port 0 picks a free one.
+ * Where a node listens for clients. Port 0 picks a free one.
  *
  * @param eventLoops threads that serve gRPC connections; HTTP has {@linkplain #httpLoops more}
- * @param bytesInFlight what all unanswered requests together may hold; beyond it the greediest clients are refused.
- *     Requests that are still arriving may hold as much again, and so may the pages of long reads and subscriptions.
  * @param tls null to serve in the clear
  * @param hostNames what an HTTP request with no token may call this node, besides localhost and IP addresses
  */
@@ -19,7 +17,7 @@ public record GatewayOptions(
         InetSocketAddress grpc,
         InetSocketAddress http,
         int eventLoops,
-        long bytesInFlight,
+
         @Nullable ServerTls tls,
         Tokens tokens,
         List<String> hostNames) {
@@ -31,14 +29,7 @@ public record GatewayOptions(
     public static GatewayOptions of(InetSocketAddress grpc, InetSocketAddress http) {
         Runtime runtime = Runtime.getRuntime();
         int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 6);
-        return new GatewayOptions(
-                grpc,
-                http,
-                eventLoops,
-                Math.min(runtime.maxMemory() / 8, 512L << 20),
-                null,
-                Tokens.notAskedFor(),
-                List.of());
+        return new GatewayOptions(grpc, http, eventLoops, null, Tokens.notAskedFor(), List.of());
     }
 
     /**
@@ -51,22 +42,18 @@ public record GatewayOptions(
     }
 
     public GatewayOptions withEventLoops(int count) {
-        return new GatewayOptions(grpc, http, count, bytesInFlight, tls, tokens, hostNames);
-    }
-
-    public GatewayOptions withBytesInFlight(long bytes) {
-        return new GatewayOptions(grpc, http, eventLoops, bytes, tls, tokens, hostNames);
+        return new GatewayOptions(grpc, http, count, tls, tokens, hostNames);
     }
 
     public GatewayOptions withTls(ServerTls newTls) {
-        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, newTls, tokens, hostNames);
+        return new GatewayOptions(grpc, http, eventLoops, newTls, tokens, hostNames);
     }
 
     public GatewayOptions withTokens(Tokens accepted) {
-        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, tls, accepted, hostNames);
+        return new GatewayOptions(grpc, http, eventLoops, tls, accepted, hostNames);
     }
 
     public GatewayOptions withHostNames(List<String> names) {
-        return new GatewayOptions(grpc, http, eventLoops, bytesInFlight, tls, tokens, List.copyOf(names));
+        return new GatewayOptions(grpc, http, eventLoops, tls, tokens, List.copyOf(names));
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.grpc.CallOptions;
 import io.grpc.Status;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -247,6 +248,43 @@ class ExchangeTest extends GatewayTest {
     }
 
     @Test
+    void aMessageWithNoRoomIsRefusedRequestByRequestAndItsPinStillHolds() {
+        Event heavy = Event.of("Held").withData("x".repeat(20_000));
+        stream.send(LongStream.range(0, 60)
+                .mapToObj(id -> append(id, Append.of(heavy)))
+                .toList());
+        await("the share to fill", () -> gateway.bytesInFlight() > 3 << 20);
+
+        stream.sendBytes(Wire.Requests.newBuilder()
+                .setHistory(UUID.randomUUID().toString())
+                .addAllRequests(LongStream.range(100, 110)
+                        .mapToObj(id -> append(id, Append.of(MEGABYTE)))
+                        .toList())
+                .build()
+                .toByteArray());
+
+        assertThat(stream.replies(10))
+                .allMatch(reply -> reply.getId() >= 100 && reply.getRefused().getRetryAfterMillis() > 0);
+        assertThat(stream.ask(read(200, COUNT)).getInvalid().getKind()).isEqualTo(Wire.Invalid.Kind.OTHER_HISTORY);
+    }
+
+    @Test
+    void compressedMessagesAreChargedAsInflatedAndKeepTheirOrder() {
+        var zipped = new RawExchange(connect(), CallOptions.DEFAULT.withCompression("gzip"));
+
+        zipped.send(append(1, Append.of(Event.of("Held").withData("x".repeat(Limits.DATA_BYTES)))));
+        await("the charge", () -> gateway.bytesInFlight() > 3 * Limits.DATA_BYTES);
+        for (int id = 2; id < 20; id++) zipped.send(append(id, Append.of(SOLD.withData("x".repeat(id % 2 * 60_000)))));
+        zipped.finish();
+
+        assertThat(zipped.replies(18))
+                .allMatch(reply -> reply.getAppend().getCommitted().getFirst() == reply.getId() - 1);
+        store.release.complete(null);
+        assertThat(zipped.replies(1).getFirst().getAppend().hasCommitted()).isTrue();
+        assertThat(zipped.closed.join().isOk()).isTrue();
+    }
+
+    @Test
     void newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy() throws IOException {
         // Each read is longer than a shift, so reads count the loops' passes over their sockets.
         store.readNanos = 60_000_000;
@@ -286,7 +324,7 @@ class ExchangeTest extends GatewayTest {
     @Test
     void aClosingGatewayRefusesNewRequestsAndAnswersThoseInFlight() {
         stream.send(append(1, Append.of(Event.of("Held"))));
-        await("the append to arrive", () -> gateway.bytesInFlight() > 0);
+        await("the append to arrive", () -> store.lastCaller.client() != 0);
         var closing = CompletableFuture.runAsync(gateway::close, Thread.ofPlatform()::start);
         await("a refusal", () -> stream.ask(read(2, COUNT)).hasRefused());
         store.release.complete(null);

@@ -33,10 +33,8 @@ abstract class GatewayTest {
     static final Event MEGABYTE = Event.of("Big").withData("x".repeat(Limits.DATA_BYTES));
 
     final MemoryStore store = new MemoryStore();
-    final Gateway gateway = Gateway.start(
-            store,
-            store,
-            GatewayOptions.of(ANY_PORT, ANY_PORT).withEventLoops(2).withBytesInFlight(BUDGET_BYTES));
+    final Gateway gateway =
+            Gateway.start(store, store, GatewayOptions.of(ANY_PORT, ANY_PORT).withEventLoops(2));
     final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<ManagedChannel> channels = new ArrayList<>();

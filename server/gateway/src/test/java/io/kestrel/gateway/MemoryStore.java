@@ -25,6 +25,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
@@ -74,6 +75,7 @@ final class MemoryStore implements EventStore, Administration {
     /** While it is set, a streamed read finds nothing yet. */
     volatile boolean searching;
 
+    final MemoryAccount memory = new MemoryAccount(GatewayTest.BUDGET_BYTES, 128 << 20);
     volatile Caller lastCaller = new Caller(0, 0);
 
     private final List<StoredEvent> log = new ArrayList<>();
@@ -166,6 +168,11 @@ final class MemoryStore implements EventStore, Administration {
     @Override
     public PingResponse presence() {
         return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3);
+    }
+
+    @Override
+    public MemoryAccount memory() {
+        return memory;
     }
 
     @Override

@@ -44,9 +44,13 @@ final class RawExchange extends ClientCall.Listener<Wire.Replies> {
     private final ClientCall<byte[], Wire.Replies> call;
 
     RawExchange(ManagedChannel channel) {
+        this(channel, CallOptions.DEFAULT);
+    }
+
+    RawExchange(ManagedChannel channel, CallOptions options) {
         var method = StoreGrpc.getExchangeMethod();
         call = channel.newCall(
-                method.toBuilder(BYTES, method.getResponseMarshaller()).build(), CallOptions.DEFAULT);
+                method.toBuilder(BYTES, method.getResponseMarshaller()).build(), options);
         call.start(this, new Metadata());
     }
 

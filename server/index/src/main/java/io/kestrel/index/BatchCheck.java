@@ -8,6 +8,7 @@ import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Query;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -16,8 +17,25 @@ import org.jspecify.annotations.Nullable;
 /** Compares the index's answers about one batch with the batch itself. */
 final class BatchCheck implements Batch.Visitor {
     private final Map<String, KeyRange> keys = new LinkedHashMap<>();
-    private final Map<Query, LongStream.Builder> matches = new LinkedHashMap<>();
+    private final Map<Term, LongStream.Builder> matches = new LinkedHashMap<>();
     private String type = "";
+
+    /** Either part may be empty. It is comparable so that the map stays quick with names that a client chose to share a hash. */
+    private record Term(String type, String tag) implements Comparable<Term> {
+        private static final Comparator<Term> ORDER =
+                Comparator.comparing(Term::tag).thenComparing(Term::type);
+
+        Query query() {
+            return tag.isEmpty()
+                    ? Query.ofTypes(type)
+                    : type.isEmpty() ? Query.tagged(tag) : Query.typeAndTags(type, tag);
+        }
+
+        @Override
+        public int compareTo(Term other) {
+            return ORDER.compare(this, other);
+        }
+    }
 
     private BatchCheck() {}
 
@@ -35,10 +53,11 @@ final class BatchCheck implements Batch.Visitor {
         }
         long after = batch.firstPosition() - 1;
         for (var match : expected.matches.entrySet()) {
+            Query query = match.getKey().query();
             long[] positions = match.getValue().build().toArray();
-            long[] found = view.find(match.getKey(), after, batch.lastPosition(), false, Integer.MAX_VALUE);
+            long[] found = view.find(query, after, batch.lastPosition(), false, Integer.MAX_VALUE);
             if (!Arrays.equals(found, positions)
-                    || view.count(match.getKey(), after, batch.lastPosition()) != positions.length) {
+                    || view.count(query, after, batch.lastPosition()) != positions.length) {
                 return "the type or a tag of position " + positions[0];
             }
         }
@@ -53,17 +72,17 @@ final class BatchCheck implements Batch.Visitor {
     @Override
     public void type(long position, byte[] bytes, int offset, int length) {
         type = new String(bytes, offset, length, StandardCharsets.UTF_8);
-        expect(Query.ofTypes(type), position);
+        expect(new Term(type, ""), position);
     }
 
     @Override
     public void tag(long position, byte[] bytes, int offset, int length) {
         String tag = new String(bytes, offset, length, StandardCharsets.UTF_8);
-        expect(Query.tagged(tag), position);
-        expect(Query.typeAndTags(type, tag), position);
+        expect(new Term("", tag), position);
+        expect(new Term(type, tag), position);
     }
 
-    private void expect(Query query, long position) {
-        matches.computeIfAbsent(query, _ -> LongStream.builder()).add(position);
+    private void expect(Term term, long position) {
+        matches.computeIfAbsent(term, _ -> LongStream.builder()).add(position);
     }
 }

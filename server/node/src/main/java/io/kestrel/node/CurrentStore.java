@@ -11,6 +11,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.PingResponse;
@@ -52,6 +53,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
         return current.get().subscribe(query, after, caller);
+    }
+
+    @Override
+    public MemoryAccount memory() {
+        return current.get().memory();
     }
 
     @Override

@@ -5,8 +5,10 @@ import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
@@ -31,6 +33,7 @@ public final class KestrelNode implements AutoCloseable {
     private final Ordering ordering;
     private final FolderLock lock;
     private final Incidents incidents = new Incidents();
+    private final MemoryAccount memory = HeapLimits.newAccount();
     private final AtomicBoolean replacing = new AtomicBoolean();
     private volatile NodeRuntime assembly;
     private boolean closed;
@@ -94,7 +97,7 @@ public final class KestrelNode implements AutoCloseable {
 
     private NodeRuntime assemble(Restart cause) {
         return DiskFullRetry.awaitFor(
-                config.folder(), () -> NodeRuntime.start(config, ordering, incidents, this::restart, cause));
+                config.folder(), () -> NodeRuntime.start(config, ordering, memory, incidents, this::restart, cause));
     }
 
     /** A cause that comes while another is being dealt with is dropped. The fresh runtime finds it again. */

@@ -6,6 +6,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
@@ -48,12 +49,13 @@ final class NodeRuntime implements AutoCloseable {
     static NodeRuntime start(
             NodeConfig config,
             KestrelNode.Ordering ordering,
+            MemoryAccount memory,
             Incidents incidents,
             Consumer<Restart> restart,
             Restart cause) {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new NodeRuntime(config, ordering, incidents, restart, cause, parts);
+            return new NodeRuntime(config, ordering, memory, incidents, restart, cause, parts);
         } catch (RuntimeException failure) {
             closeAll(parts);
             throw failure;
@@ -63,6 +65,7 @@ final class NodeRuntime implements AutoCloseable {
     private NodeRuntime(
             NodeConfig config,
             KestrelNode.Ordering ordering,
+            MemoryAccount memory,
             Incidents incidents,
             Consumer<Restart> restart,
             Restart cause,
@@ -104,7 +107,7 @@ final class NodeRuntime implements AutoCloseable {
 
         ReadIndex readIndex = new ReadIndex(config.id(), consensus, network, applied, workers.deadlines());
         Appends appends =
-                own(new Appends(size.commit(), config.clock(), consensus, network, state, readIndex, workers));
+                own(new Appends(size.commit(), config.clock(), consensus, network, state, readIndex, workers, memory));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers.reads(), workers.failures());
         Subscriptions subscriptions = own(new Subscriptions(
                 readiness,
@@ -133,7 +136,8 @@ final class NodeRuntime implements AutoCloseable {
                         traffic,
                         CatchUpGauge.of(state, readIndex),
                         clockSkew),
-                traffic);
+                traffic,
+                memory);
         survey = new StatusCollector(network, store::status);
 
         indexer.start();

@@ -12,6 +12,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.PingResponse;
@@ -33,7 +34,8 @@ record NodeStore(
         Subscriptions subscriptions,
         Consensus consensus,
         StatusReport report,
-        CallCounters traffic)
+        CallCounters traffic,
+        MemoryAccount memory)
         implements EventStore {
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {

@@ -76,7 +76,7 @@ record StatusReport(
         details.put("indexRebuilds", state.indexer().rebuilds());
         details.put("healing", healing.details());
         details.put("tree", tree.details());
-        details.put("waitingAppendBytes", appends.waitingBytes());
+
         details.put("subscriptions", subscriptions.count());
         details.put("hottestTags", appends.hottestTags());
         if (state.indexed().current() instanceof IndexView view)

@@ -9,9 +9,12 @@ import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,15 +38,17 @@ class LargeAppendsAcrossTermsTest {
             // They take turns only in the company of small ones.
             node.send(Append.of(Event.of("Viewed")));
             node.consensus.commit(node.consensus.nextProposal().batch());
-            var answers = rivals.stream().map(node::send).toList();
-            var overdue = node.send(buy(), Duration.ofMillis(20));
+            var answers = rivals.stream()
+                    .map(rival -> sendCharged(node, rival, Duration.ofMinutes(1)))
+                    .toList();
+            var overdue = sendCharged(node, buy(), Duration.ofMillis(20));
             node.consensus.nextProposal();
             overdue.join();
 
             node.consensus.stepDown();
 
             assertThat(answers).map(CompletableFuture::join).noneMatch(LargeAppendsAcrossTermsTest::isFinal);
-            ScriptedNode.await(() -> waitingBytes(node) == 0);
+            ScriptedNode.await(() -> node.store().memory().usedBytes() == 0);
             node.consensus.lead();
             node.committingAtOnce().commit(Append.of(Event.of("Viewed")));
             List<AppendResult> settled = rivals.stream().map(node::send).toList().stream()
@@ -65,7 +70,13 @@ class LargeAppendsAcrossTermsTest {
         return answer instanceof Committed || answer instanceof Conflict;
     }
 
-    private static long waitingBytes(ScriptedNode node) {
-        return node.store().status().details().get("waitingAppendBytes") instanceof Long bytes ? bytes : -1;
+    /** As the gateway does. */
+    private static CompletableFuture<AppendResult> sendCharged(ScriptedNode node, Append append, Duration timeout) {
+        Charge charge = node.store().memory().newGroup(true).newShare().open();
+        charge.resize(POSTER.size());
+        return node.store()
+                .append(Group.of(append), Caller.within(1, timeout).holding(charge))
+                .whenComplete((_, _) -> charge.release())
+                .thenApply(List::getFirst);
     }
 }

@@ -25,6 +25,11 @@ public record Encoded(byte[] bytes, int length) {
         }
     };
 
+    /** What a marshaller has made, with no copy if it is {@link #MARSHALLER}. */
+    public static Encoded from(InputStream stream) {
+        return stream instanceof Outgoing outgoing ? outgoing.message : MARSHALLER.parse(stream);
+    }
+
     public static byte[] readAll(InputStream stream) {
         try {
             if (!(stream instanceof KnownLength)) return stream.readAllBytes();
@@ -40,8 +45,11 @@ public record Encoded(byte[] bytes, int length) {
 
     /** Without {@link Drainable}, gRPC would copy it through a buffer of its own. */
     private static final class Outgoing extends ByteArrayInputStream implements Drainable, KnownLength {
+        private final Encoded message;
+
         Outgoing(Encoded message) {
             super(message.bytes, 0, message.length);
+            this.message = message;
         }
 
         @Override

@@ -1,9 +1,17 @@
 package io.kestrel.cli.process;
 
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.MetadataUtils;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.protocol.CallErrors;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -38,6 +46,22 @@ abstract class SecureProcessTest extends RealProcessTest {
                 .token(token)
                 .timeout(PATIENCE)
                 .build());
+    }
+
+    final ManagedChannel channel(@Nullable String token) {
+        var headers = new Metadata();
+        if (token != null) headers.put(CallErrors.AUTHORIZATION, "Bearer " + token);
+        var tls = TlsChannelCredentials.newBuilder();
+        try {
+            tls.trustManager(secrets().authority().toFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ManagedChannel channel = Grpc.newChannelBuilder(first().spec().grpc(), tls.build())
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .build();
+        closedAfterwards(channel::shutdownNow);
+        return channel;
     }
 
     /** @param route such as {@code GET /v1/status} */

@@ -6,18 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
-import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.stub.ClientCalls;
-import io.grpc.stub.MetadataUtils;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
@@ -31,11 +27,9 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.AdminGrpc;
-import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.StoreGrpc;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -290,22 +284,6 @@ class TokensTest extends SecureProcessTest {
         var response = https(route, token, "", BodyHandlers.ofInputStream());
         closedAfterwards(response.body());
         return response.statusCode();
-    }
-
-    private ManagedChannel channel(@Nullable String token) {
-        var headers = new Metadata();
-        if (token != null) headers.put(CallErrors.AUTHORIZATION, "Bearer " + token);
-        var tls = TlsChannelCredentials.newBuilder();
-        try {
-            tls.trustManager(secrets().authority().toFile());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        ManagedChannel channel = Grpc.newChannelBuilder(first().spec().grpc(), tls.build())
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-                .build();
-        closedAfterwards(channel::shutdownNow);
-        return channel;
     }
 
     /** Sends an empty message, and waits for the first answer or the end. */

@@ -21,7 +21,7 @@ public final class SiteCheck {
 
     /** @param hostNames by which the node is known, besides localhost and IP addresses, which no page can take over */
     public SiteCheck(Collection<String> hostNames, Tokens tokens) {
-        this.hostNames = hostNames.stream().map(SiteCheck::nameIn).collect(Collectors.toUnmodifiableSet());
+        this.hostNames = hostNames.stream().map(SiteCheck::nameIn).collect(Collectors.toSet());
         // A page has no token to send, so a node that asks for one may stand behind any name.
         this.anyHost = !tokens.equals(Tokens.notAskedFor()) || hostNames.contains("*");
     }

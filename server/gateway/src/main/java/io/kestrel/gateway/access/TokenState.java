@@ -28,6 +28,10 @@ public final class TokenState {
         return holder;
     }
 
+    public boolean grants(Grant needed) {
+        return grant instanceof Grant held && held.compareTo(needed) >= 0;
+    }
+
     /** Costs one volatile read. */
     void require(Grant needed) {
         Grant held = grant;

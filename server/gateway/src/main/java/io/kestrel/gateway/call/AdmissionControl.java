@@ -1,19 +1,26 @@
 package io.kestrel.gateway.call;
 
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.TokenState;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,37 +30,43 @@ public final class AdmissionControl {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
     /** Longer timeouts are cut to this, which also keeps deadlines from overflowing. */
     public static final Duration LONGEST_TIMEOUT = Duration.ofHours(1);
-    /** An answer up to this size is always sent; a larger one needs room in the budget. */
-    public static final int SMALL_ANSWER_BYTES = 16 << 10;
+    /** Decoding more than this would hold up an event loop's other connections. */
+    public static final int LARGE_REQUEST_BYTES = 64 << 10;
 
-    /** What a waiting request costs beyond its own bytes: futures, queue entries and object headers. */
-    private static final int REQUEST_OVERHEAD_BYTES = 512;
-
-    private static final int BYTES_PER_STREAM = 16 << 10;
-    private static final int BYTES_PER_CALL = 2 << 10;
+    private static final String OVERLOADED = "overloaded: this connection has more than its share in flight";
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionControl.class);
 
     private final EventStore store;
-    private final Budget arriving;
-    private final Budget backlog;
-    private final Budget bytes;
-    private final Budget streams;
-    private final Budget calls;
+    private final MemoryAccount memory;
+    private final Groups strangers;
+    /** Weak, so that a revoked token's entry goes with its last call. */
+    private final Map<TokenState, Groups> groupsByToken = new WeakHashMap<>();
+    /** Large requests get few cores, however many arrive. */
+    private final Semaphore decoders =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 8), true);
+
     private final PagePool pages;
     private final AtomicLong clients = new AtomicLong();
     private final LongAdder unanswered = new LongAdder();
     private final LongAdder shed = new LongAdder();
     private volatile boolean closing;
 
-    public AdmissionControl(EventStore store, long bytesInFlight) {
+    private record Groups(MemoryAccount.Group requests, MemoryAccount.Group streams) {
+        Groups(MemoryAccount memory, boolean writes) {
+            this(memory.newGroup(writes), memory.newGroup(false));
+        }
+
+        Client.Shares newShares() {
+            return new Client.Shares(requests.newShare(), streams.newShare());
+        }
+    }
+
+    public AdmissionControl(EventStore store) {
         this.store = store;
-        this.arriving = new Budget(bytesInFlight);
-        this.backlog = new Budget(bytesInFlight / 2);
-        this.bytes = new Budget(bytesInFlight);
-        this.calls = new Budget(Math.max(4096, bytesInFlight / BYTES_PER_CALL));
-        this.pages = new PagePool(bytesInFlight);
-        this.streams = new Budget(Math.max(64, bytesInFlight / BYTES_PER_STREAM));
+        this.memory = store.memory();
+        this.strangers = new Groups(memory, false);
+        this.pages = new PagePool(memory.newGroup(false));
     }
 
     public EventStore store() {
@@ -65,13 +78,23 @@ public final class AdmissionControl {
     }
 
     public Client newClient() {
-        return new Client(
-                clients.incrementAndGet(),
-                arriving.newShare(),
-                backlog.newShare(),
-                bytes.newShare(),
-                streams.newShare(),
-                calls.newShare());
+        return new Client(clients.incrementAndGet(), this, strangers.newShares());
+    }
+
+    synchronized Client.Shares newShares(TokenState pass) {
+        return groupsByToken
+                .computeIfAbsent(pass, _ -> new Groups(memory, pass.grants(Grant.APPEND)))
+                .newShares();
+    }
+
+    /** Waits for its turn, so it is for a virtual thread. */
+    public <T> T decodeLarge(Supplier<T> decoding) {
+        decoders.acquireUninterruptibly();
+        try {
+            return decoding.get();
+        } finally {
+            decoders.release();
+        }
     }
 
     /** How many requests the servers have refused for overload. */
@@ -83,25 +106,21 @@ public final class AdmissionControl {
         shed.increment();
     }
 
+    public void countIfShed(RuntimeException failure) {
+        if (OVERLOADED.equals(failure.getMessage())) shed.increment();
+    }
+
     public long bytesInFlight() {
-        return arriving.used() + bytes.used();
+        return memory.usedBytes();
     }
 
-    /** Returns what the request was charged, to be given to {@link #dismiss} once it is answered. */
-    public long admit(Client client, int requestBytes) {
+    /** A shutdown waits for each request from here until its {@link #dismiss}. */
+    public void admit() {
         if (closing) throw new UnavailableException("this node is shutting down; try another", Duration.ZERO);
-
-        long charge = (long) requestBytes + REQUEST_OVERHEAD_BYTES;
-        if (!client.bytes().tryHold(charge)) {
-            shed.increment();
-            throw overloaded();
-        }
         unanswered.increment();
-        return charge;
     }
 
-    public void dismiss(Client client, long charge) {
-        client.bytes().release(charge);
+    public void dismiss() {
         unanswered.decrement();
     }
 
@@ -140,7 +159,7 @@ public final class AdmissionControl {
     }
 
     public static UnavailableException overloaded() {
-        return new UnavailableException("overloaded: this connection has more than its share in flight", RETRY_AFTER);
+        return new UnavailableException(OVERLOADED, RETRY_AFTER);
     }
 
     /** The {@link InvalidRequestException} or {@link UnavailableException} that the sender of a failed call gets. */

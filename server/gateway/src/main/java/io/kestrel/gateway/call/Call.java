@@ -22,6 +22,8 @@ import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Snapshot;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -49,13 +52,16 @@ public final class Call {
     private static final long RESEND_NANOS = 20_000_000;
     private static final long LONGEST_SILENCE_NANOS = 1_000_000_000;
 
+    /** A virtual thread, and the little that is encoded but not yet sent. */
+    private static final int STREAM_BYTES = 16 << 10;
+
     private final AdmissionControl admission;
-    private final Client client;
+    private final MemoryAccount.Share streams;
     private final Permit permit;
     private final Caller caller;
     private final BooleanSupplier writable;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
-    private final AtomicLong charge = new AtomicLong();
+    private final AtomicBoolean admitted = new AtomicBoolean();
     private volatile @Nullable Thread thread;
     private volatile boolean cutOff;
 
@@ -64,34 +70,49 @@ public final class Call {
         void accept(List<StoredEvent> events, boolean truncated);
     }
 
-    /** @param timeout bounds the wait for an answer or for a head, but not the time that a stream may take */
-    public Call(AdmissionControl admission, Client client, Permit permit, Duration timeout, BooleanSupplier writable) {
+    /**
+     * @param timeout bounds the wait for an answer or for a head, but not the time that a stream may take
+     * @param charge for the request. The call takes it over, and holds it until it has ended and its work has too.
+     */
+    public Call(
+            AdmissionControl admission,
+            Client client,
+            Permit permit,
+            Duration timeout,
+            BooleanSupplier writable,
+            Charge charge) {
         this.admission = admission;
-        this.client = client;
+        this.streams = client.streams();
         this.permit = permit;
         this.caller = Caller.within(
-                client.id(),
-                timeout.compareTo(AdmissionControl.LONGEST_TIMEOUT) > 0 ? AdmissionControl.LONGEST_TIMEOUT : timeout);
+                        client.id(),
+                        timeout.compareTo(AdmissionControl.LONGEST_TIMEOUT) > 0
+                                ? AdmissionControl.LONGEST_TIMEOUT
+                                : timeout)
+                .holding(charge);
         this.writable = writable;
     }
 
     public void start(Runnable work) {
+        caller.charge().retain();
         Thread worker = Thread.ofVirtual().name("kestrel-call").unstarted(() -> {
             try {
                 work.run();
             } catch (RejectedExecutionException _) {
                 // The gateway has closed, and the connection with it.
+            } finally {
+                caller.charge().release();
             }
         });
         thread = worker;
         worker.start();
     }
 
-    /** Charges the request to its connection until it is answered. To be called before {@link #start}. */
-    public void admit(int requestBytes) {
+    /** Makes a shutdown wait for the answer. To be called before {@link #start}. */
+    public void admit() {
         permit.require();
-        charge.set(admission.admit(client, requestBytes));
-        ended.thenRun(this::dismiss);
+        admission.admit();
+        admitted.set(true);
     }
 
     /** The connection can take more. */
@@ -101,8 +122,14 @@ public final class Call {
 
     /** The answer has been written, or the client has gone. */
     public void end() {
-        ended.complete(null);
+        if (!ended.complete(null)) return;
+        dismiss();
+        caller.charge().release();
         wake();
+    }
+
+    public boolean hasEnded() {
+        return ended.isDone();
     }
 
     public void requireHistory(@Nullable UUID pinned) {
@@ -164,14 +191,7 @@ public final class Call {
     public ReadResult read(Read read) {
         Limits.validate(read);
         ReadResult result = admission.store().read(read, caller).join();
-        long bytes = result.matches().stream()
-                .mapToLong(matches -> PagePool.sizeOf(matches.events()))
-                .sum();
-        if (bytes > AdmissionControl.SMALL_ANSWER_BYTES) {
-            dismiss();
-            if (!client.bytes().tryHold(bytes)) throw AdmissionControl.overloaded();
-            ended.thenRun(() -> client.bytes().release(bytes));
-        }
+        if (!AnswerSize.tryCharge(caller.charge(), AnswerSize.of(result))) throw AdmissionControl.overloaded();
         return result;
     }
 
@@ -234,8 +254,7 @@ public final class Call {
     public void subscribe(
             Query query, Position after, Runnable onOpen, Consumer<Delivery> sink, boolean sinkNeverBlocks) {
         Limits.validate(query);
-        if (!client.streams().tryHold(1)) throw AdmissionControl.overloaded();
-        ended.thenRun(() -> client.streams().release(1));
+        Charge open = chargeAsStream();
         try (Subscription subscription =
                         admission.store().subscribe(query, after, caller).join();
                 PagePool.Slot slot = openSlot()) {
@@ -251,14 +270,24 @@ public final class Call {
                 awaitWritable();
                 slot.sent();
             }
+        } finally {
+            open.release();
         }
     }
 
-    /** For a call that polls for ever, which a shutdown must therefore not wait for. */
-    public void pause(Duration duration) {
+    /** Runs {@code poll} at this interval until the call ends. A shutdown does not wait for it. */
+    public void repeat(Duration interval, Runnable poll) {
+        Charge open = chargeAsStream();
         dismiss();
-        LockSupport.parkNanos(this, duration.toNanos());
-        awaitWritable();
+        try {
+            while (true) {
+                poll.run();
+                LockSupport.parkNanos(this, interval.toNanos());
+                awaitWritable();
+            }
+        } finally {
+            open.release();
+        }
     }
 
     public void awaitWritable() {
@@ -277,9 +306,25 @@ public final class Call {
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {
-        return admission
-                .append(group, caller)
-                .exceptionally(failure -> group.answerAll(AdmissionControl.unknownAfter(failure)));
+        Charge charge = caller.charge().retain();
+        return admission.append(group, caller).handle((answers, failure) -> {
+            try {
+                if (failure != null) return group.answerAll(AdmissionControl.unknownAfter(failure));
+                return AnswerSize.tryCharge(charge, AnswerSize.ofMissed(answers))
+                        ? answers
+                        : AnswerSize.withoutMissed(answers);
+            } finally {
+                charge.release();
+            }
+        });
+    }
+
+    /** Moves the request's charge to the share for what stays open. */
+    private Charge chargeAsStream() {
+        Charge open = streams.tryCharge(caller.charge().bytes() + STREAM_BYTES);
+        if (open == null) throw AdmissionControl.overloaded();
+        caller.charge().resize(0);
+        return open;
     }
 
     private PagePool.Slot openSlot() {
@@ -308,8 +353,7 @@ public final class Call {
     }
 
     private void dismiss() {
-        long held = charge.getAndSet(0);
-        if (held > 0) admission.dismiss(client, held);
+        if (admitted.getAndSet(false)) admission.dismiss();
     }
 
     private static boolean isOpen(AppendResult answer) {

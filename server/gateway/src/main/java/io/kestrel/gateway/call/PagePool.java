@@ -3,19 +3,20 @@ package io.kestrel.gateway.call;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.model.Matches;
-import io.kestrel.model.PackedEvents;
-import io.kestrel.model.StoredEvent;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.Subscription;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /**
- * Memory for the pages that long reads and subscriptions are sending. It is apart from the budget for requests, so
+ * Memory for the pages that long reads and subscriptions are sending. They are a group of their own in the account, so
  * that no crowd of readers can get an append refused.
  *
  * <p>Room is taken before a page is read. A reader may sit on its page for as long as it likes while there is room.
@@ -23,29 +24,22 @@ import java.util.function.Supplier;
  */
 final class PagePool {
     /** The store ends a page at its size, with one event of up to a megabyte beyond that. */
-    private static final int LARGEST_PAGE_KIB = (HeapLimits.PAGE_BYTES >> 10) + 1250;
+    private static final int LARGEST_PAGE_BYTES = HeapLimits.PAGE_BYTES + (1250 << 10);
 
-    private static final int EVENT_OVERHEAD_BYTES = 128;
-    private static final long PATIENCE_MILLIS = 50;
-    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final Semaphore freeKib;
+    private final MemoryAccount.Group group;
+    /** Whoever holds it is the next to get room. */
+    private final ReentrantLock firstInLine = new ReentrantLock(true);
     /** Reading a page never gives up its carrier thread, so one carrier is kept free for the calls that are brief. */
     private final Semaphore readers =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() - 1), true);
 
     private final Set<Slot> slots = ConcurrentHashMap.newKeySet();
 
-    PagePool(long bytes) {
-        freeKib = new Semaphore(Math.clamp(bytes >> 10, 2 * LARGEST_PAGE_KIB, Integer.MAX_VALUE), true);
-    }
-
-    static long sizeOf(List<StoredEvent> events) {
-        if (events instanceof PackedEvents packed)
-            return packed.sizeBytes() + (long) EVENT_OVERHEAD_BYTES * packed.size();
-        long bytes = 0;
-        for (StoredEvent stored : events) bytes += stored.event().data().size() + EVENT_OVERHEAD_BYTES;
-        return bytes;
+    PagePool(MemoryAccount.Group group) {
+        this.group = group;
     }
 
     /**
@@ -58,11 +52,23 @@ final class PagePool {
         return slot;
     }
 
-    private boolean tryReserve() {
+    /** Returns false if the reader should see to its call, and try again. */
+    private boolean tryReserve(Charge page) {
+        if (!firstInLine.isLocked() && page.tryGrow(LARGEST_PAGE_BYTES)) return true;
         try {
-            return freeKib.tryAcquire(LARGEST_PAGE_KIB, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+            if (!firstInLine.tryLock(STUCK_NANOS, TimeUnit.NANOSECONDS)) return false;
         } catch (InterruptedException e) {
             throw new IllegalStateException("calls are never interrupted", e);
+        }
+        try {
+            for (int tries = 0; tries < STUCK_NANOS / RETRY_NANOS; tries++) {
+                if (page.tryGrow(LARGEST_PAGE_BYTES)) return true;
+                cutOffTheSlowest();
+                LockSupport.parkNanos(RETRY_NANOS);
+            }
+            return false;
+        } finally {
+            firstInLine.unlock();
         }
     }
 
@@ -99,7 +105,7 @@ final class PagePool {
     final class Slot implements Subscription.PageGate, AutoCloseable {
         private final Runnable requireOpen;
         private final Runnable cutOff;
-        private int heldKib;
+        private final Charge charge = group.newShare().open();
         private volatile long readAtNanos;
         private volatile boolean sending;
 
@@ -110,19 +116,17 @@ final class PagePool {
 
         @Override
         public Matches read(Supplier<Matches> page) {
-            check(heldKib == 0, "the last page has not been sent");
-            while (!tryReserve()) {
-                requireOpen.run();
-                cutOffTheSlowest();
-            }
+            check(charge.bytes() == 0, "the last page has not been sent");
+            while (!tryReserve(charge)) requireOpen.run();
+            long heldBytes = 0;
             try {
                 Matches matches = inTurn(page);
-                heldKib = (int) Math.min(LARGEST_PAGE_KIB, sizeOf(matches.events()) >> 10);
+                heldBytes = AnswerSize.COPIES * AnswerSize.of(matches.events());
                 readAtNanos = System.nanoTime();
-                sending = heldKib > 0;
+                sending = heldBytes > 0;
                 return matches;
             } finally {
-                freeKib.release(LARGEST_PAGE_KIB - heldKib);
+                charge.resize(heldBytes);
             }
         }
 
@@ -133,8 +137,7 @@ final class PagePool {
 
         void sent() {
             sending = false;
-            freeKib.release(heldKib);
-            heldKib = 0;
+            charge.resize(0);
         }
 
         @Override

@@ -4,9 +4,13 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.gateway.access.PreAuthLimiter;
 import io.kestrel.model.StartupException;
 import io.kestrel.protocol.loop.NappingIo;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -21,20 +25,18 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** The event loops of one server: epoll where its native library loads, and NIO elsewhere. */
 public final class Transport implements AutoCloseable {
     /** All application servers reconnect at once after a failure. */
-    public static final int BACKLOG = 4096;
+    private static final int BACKLOG = 4096;
 
     /** A request cannot be answered while its connection waits to be accepted, and a busy loop takes few turns. */
     private static final int ACCEPTS_PER_TURN = 128;
@@ -44,11 +46,8 @@ public final class Transport implements AutoCloseable {
 
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoopGroup loops;
+    /** Connections come by the thousand, and must not wait for a turn of a busy loop. */
     private final EventLoopGroup acceptor;
-
-    public interface Binding<T> {
-        T bind() throws IOException;
-    }
 
     public Transport(String name, int threads) {
         IoHandlerFactory io = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -56,17 +55,12 @@ public final class Transport implements AutoCloseable {
         acceptor = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name + "-acceptor", true), io);
     }
 
-    /** For a listener whose connections come by the thousand, and must not wait for a turn of a busy loop. */
-    public EventLoopGroup acceptor() {
-        return acceptor;
-    }
-
     public EventLoopGroup loops() {
         return loops;
     }
 
     /** Listeners whose new connections all pass through the lobby. */
-    public ChannelFactory<ServerChannel> listeners(PreAuthLimiter preAuthLimiter) {
+    private ChannelFactory<ServerChannel> listeners(PreAuthLimiter preAuthLimiter) {
         return () -> {
             ServerChannel listener = epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
             listener.config()
@@ -105,39 +99,40 @@ public final class Transport implements AutoCloseable {
         unused.close();
     }
 
-    public EventExecutor currentLoop() {
-        for (EventExecutor loop : loops) {
-            if (loop.inEventLoop()) return loop;
-        }
-        throw new IllegalStateException(Thread.currentThread() + " is not an event loop");
-    }
-
     /** Tries for a moment, because a process that was just killed may still hold the port. */
-    public static <T> T bind(String protocol, InetSocketAddress address, Binding<T> binding) {
+    public Channel listen(
+            String protocol, InetSocketAddress address, PreAuthLimiter preAuthLimiter, Consumer<Channel> equip) {
         String flag = "--" + protocol.toLowerCase(Locale.ROOT);
         if (address.isUnresolved()) {
             throw new StartupException("The host %s is unknown. Correct %s.".formatted(address.getHostString(), flag));
         }
+        ServerBootstrap server = new ServerBootstrap()
+                .group(acceptor, loops)
+                .channelFactory(listeners(preAuthLimiter))
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        equip.accept(channel);
+                    }
+                });
         long deadlineNanos = System.nanoTime() + BIND_PATIENCE.toNanos();
         while (true) {
-            try {
-                return binding.bind();
-            } catch (IOException e) {
-                if (deadlineNanos - System.nanoTime() > 0) {
-                    LockSupport.parkNanos(BIND_RETRY_NANOS);
-                    continue;
-                }
-                Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
+            ChannelFuture bound = server.bind(address).awaitUninterruptibly();
+            if (bound.isSuccess()) return bound.channel();
+            if (deadlineNanos - System.nanoTime() <= 0) {
                 throw new StartupException(
                         "Cannot listen for %s on %s:%d (%s). If the port is in use, stop the program that holds it; or choose another address with %s."
                                 .formatted(
                                         protocol,
                                         address.getHostString(),
                                         address.getPort(),
-                                        reason.getMessage(),
+                                        bound.cause().getMessage(),
                                         flag),
-                        e);
+                        bound.cause());
             }
+            LockSupport.parkNanos(BIND_RETRY_NANOS);
         }
     }
 

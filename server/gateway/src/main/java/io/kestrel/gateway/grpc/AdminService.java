@@ -1,7 +1,6 @@
 package io.kestrel.gateway.grpc;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
@@ -19,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 final class AdminService {
     private AdminService() {}
 
-    static ServerServiceDefinition bind(AdmissionControl admission, Administration admin) {
+    static Service bind(AdmissionControl admission, Administration admin) {
         return new Service(AdminGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .unary(
                         AdminGrpc.getStatusMethod(),
@@ -52,8 +51,7 @@ final class AdminService {
                 .unary(
                         AdminGrpc.getCheckRuleMethod(),
                         (request, call) -> RuleWire.toWire(
-                                call.checkRule(admin, RuleWire.fromWire(request.getRule()), request.getAfter())))
-                .build();
+                                call.checkRule(admin, RuleWire.fromWire(request.getRule()), request.getAfter())));
     }
 
     private static AdminWire.BatchPage batches(

@@ -1,16 +1,9 @@
 package io.kestrel.gateway.grpc;
 
-import io.grpc.Attributes;
-import io.grpc.Metadata;
-import io.grpc.Server;
-import io.grpc.ServerCall;
-import io.grpc.ServerServiceDefinition;
-import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.grpc.netty.NettyServerBuilder;
-import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.kestrel.gateway.access.AccessControl;
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
@@ -18,46 +11,38 @@ import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.protocol.CallErrors;
-import io.kestrel.protocol.FromWire;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.logging.Level;
-import java.util.logging.Logger;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Listens for gRPC. */
+/** Listens for gRPC, and begins each call. */
 public final class GrpcServer implements AutoCloseable {
-    private static final Attributes.Key<Client> CLIENT = Attributes.Key.create("kestrel-client");
-    /** Fixed, because gRPC's self-tuning window costs a ping and its answer for nearly every small message. */
-    private static final int WINDOW_BYTES = 2 << 20;
+    @SuppressWarnings("StaticAssignmentOfThrowable") // It is a status with its trailers, and is never thrown.
+    static final StatusRuntimeException OK = Status.OK.asRuntimeException();
 
-    private static final int CALLS_PER_CONNECTION = 4096;
+    /** A call that never sends its message costs memory too. */
+    private static final int CALL_BYTES = 2 << 10;
+
     private static final long LAST_WRITES_MILLIS = 100;
 
-    /**
-     * gRPC logs a stack trace for each client that breaks the protocol, so a stranger could fill the disk. The logger is
-     * held here, or its level would be collected with it.
-     */
-    private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty");
-
-    static {
-        if (TRANSPORT_LOG.getLevel() == null) TRANSPORT_LOG.setLevel(Level.SEVERE);
-    }
-
-    private final Server server;
-
-    private GrpcServer(Server server) {
-        this.server = server;
-    }
+    private final AdmissionControl admission;
+    private final TokenCheck tokens;
+    private final Map<String, Service.Method> methods = new HashMap<>();
+    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final Channel listener;
 
     /** @param guest a service that speaks another store's protocol */
     public static GrpcServer open(
@@ -66,77 +51,82 @@ public final class GrpcServer implements AutoCloseable {
             AccessControl accessControl,
             AdmissionControl admission,
             Administration admin,
-            ServerServiceDefinition guest) {
-        List<ServerServiceDefinition> services = List.of(
-                StoreService.bind(admission, transport),
+            Service guest) {
+        List<Service> services = new ArrayList<>(List.of(
+                StoreService.bind(admission),
                 AdminService.bind(admission, admin),
                 HealthService.bind(admission),
-                ProtoReflectionServiceV1.newInstance().bindService(),
-                guest);
-        ServerTls tls = accessControl.tls();
-        return new GrpcServer(Transport.bind(
-                "gRPC",
-                address,
-                () -> NettyServerBuilder.forAddress(address)
-                        .bossEventLoopGroup(transport.acceptor())
-                        .workerEventLoopGroup(transport.loops())
-                        .channelFactory(transport.listeners(accessControl.preAuthLimiter()))
-                        .sslContext(tls == null ? null : tls.grpc())
-                        .withOption(ChannelOption.SO_REUSEADDR, true)
-                        .withOption(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
-                        .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, readBuffers())
-                        .directExecutor()
-                        .flowControlWindow(WINDOW_BYTES)
-                        .maxInboundMessageSize(Math.min(CallErrors.MAX_MESSAGE_BYTES, HeapLimits.LARGEST_MESSAGE_BYTES))
-                        .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
-                        .maxConnectionIdle(5, TimeUnit.MINUTES)
-                        .keepAliveTime(30, TimeUnit.SECONDS)
-                        .keepAliveTimeout(60, TimeUnit.SECONDS)
-                        .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
-                        .permitKeepAliveWithoutCalls(true)
-                        .addTransportFilter(new ServerTransportFilter() {
-                            @Override
-                            public Attributes transportReady(Attributes attributes) {
-                                return attributes.toBuilder()
-                                        .set(CLIENT, admission.newClient())
-                                        .build();
-                            }
-                        })
-                        .addStreamTracerFactory(Intake.factory())
-                        .intercept(Intake.closingOnExcess(transport))
-                        // The last one added runs first.
-                        .intercept(new TokenCheck(accessControl))
-                        .addServices(services)
-                        .build()
-                        .start()));
+                guest));
+        services.add(ReflectionService.bind(admission, services));
+        return new GrpcServer(address, transport, accessControl, admission, services);
     }
 
-    /** A message that is not yet whole keeps the entire buffer that it came in, and each connection may have one. */
-    private static RecvByteBufAllocator readBuffers() {
-        return new AdaptiveRecvByteBufAllocator(64, 2 << 10, HeapLimits.PAGE_BYTES / 32);
+    private GrpcServer(
+            InetSocketAddress address,
+            Transport transport,
+            AccessControl accessControl,
+            AdmissionControl admission,
+            List<Service> services) {
+        this.admission = admission;
+        this.tokens = new TokenCheck(accessControl);
+        services.forEach(service -> methods.putAll(service.methods()));
+        this.listener = transport.listen(
+                "gRPC", address, accessControl.preAuthLimiter(), channel -> equip(channel, accessControl.tls()));
     }
 
     public InetSocketAddress address() {
-        return (InetSocketAddress) server.getListenSockets().getFirst();
+        return (InetSocketAddress) listener.localAddress();
     }
 
     @Override
     public void close() {
+        listener.close().awaitUninterruptibly();
+        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Http2Connection.GO_AWAY));
+        connections.newCloseFuture().awaitUninterruptibly(LAST_WRITES_MILLIS);
+        connections.close();
+    }
+
+    private void equip(Channel channel, @Nullable ServerTls tls) {
+        // A frame that is not yet whole keeps the entire buffer that it came in, and each connection may have one.
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2 << 10, HeapLimits.PAGE_BYTES / 32));
+        if (tls != null) channel.pipeline().addLast(tls.grpc().newHandler(channel.alloc()));
+        Client client = admission.newClient();
+        channel.pipeline().addLast(client, new Http2Connection(channel, client, this::onCall));
+        connections.add(channel);
+    }
+
+    private void onCall(GrpcStream stream, Http2Headers headers) {
+        Charge charge = null;
         try {
-            server.shutdown().awaitTermination(LAST_WRITES_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+            String name = GrpcHeaders.method(headers);
+            Service.Method method = methods.get(name);
+            String encoding = GrpcHeaders.encoding(headers);
+            if (!GrpcHeaders.isGrpc(headers))
+                throw unimplemented("this port speaks gRPC; JSON is on the node's other port");
+            if (method == null) throw unimplemented("no such method; use this server's .proto files");
+            Permit permit = tokens.check(name, GrpcHeaders.authorization(headers), stream.connection().channel);
+            if (!stream.client().identify(permit.pass())) {
+                stream.connection().goAway();
+                throw AdmissionControl.overloaded();
+            }
+            permit.require();
+            if (!encoding.equals("identity") && !encoding.equals("gzip"))
+                throw unimplemented("compress with gzip, or not at all");
+            charge = stream.client().requests().tryCharge(CALL_BYTES);
+            if (charge == null) throw AdmissionControl.overloaded();
+            stream.start(method.start(stream, headers, permit), charge, encoding.equals("gzip"));
+        } catch (StatusRuntimeException e) {
+            stream.abort(e);
+        } catch (InvalidRequestException | UnavailableException e) {
+            if (charge != null) charge.release();
+            admission.countIfShed(e);
+            stream.abort(toStatus(e));
         }
-        server.shutdownNow();
     }
 
-    static Client clientOf(ServerCall<?, ?> call) {
-        return Objects.requireNonNull(call.getAttributes().get(CLIENT));
-    }
-
-    static @Nullable UUID pinnedBy(Metadata headers) {
-        return FromWire.uuid(
-                CallErrors.HISTORY.name(), Objects.requireNonNullElse(headers.get(CallErrors.HISTORY), ""));
+    private static StatusRuntimeException unimplemented(String why) {
+        return Status.UNIMPLEMENTED.withDescription(why).asRuntimeException();
     }
 
     static StatusRuntimeException toStatus(RuntimeException failure) {

@@ -1,6 +1,5 @@
 package io.kestrel.gateway.grpc;
 
-import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
@@ -8,6 +7,7 @@ import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.node.api.EventStore;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** {@code grpc.health.v1.Health}, for load balancers: a node is serving while it is ready, whatever service is named. */
@@ -20,12 +20,11 @@ final class HealthService {
         this.store = store;
     }
 
-    static ServerServiceDefinition bind(AdmissionControl admission) {
+    static Service bind(AdmissionControl admission) {
         var health = new HealthService(admission.store());
         return new Service(HealthGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .unary(HealthGrpc.getCheckMethod(), (_, _) -> health.now())
-                .streaming(HealthGrpc.getWatchMethod(), (_, call, out) -> health.watch(call, out))
-                .build();
+                .streaming(HealthGrpc.getWatchMethod(), (_, call, out) -> health.watch(call, out));
     }
 
     private HealthCheckResponse now() {
@@ -35,12 +34,10 @@ final class HealthService {
     }
 
     private void watch(Call call, Consumer<HealthCheckResponse> out) {
-        HealthCheckResponse told = null;
-        while (true) {
+        var told = new AtomicReference<HealthCheckResponse>();
+        call.repeat(WATCH_INTERVAL, () -> {
             HealthCheckResponse current = now();
-            if (!current.equals(told)) out.accept(current);
-            told = current;
-            call.pause(WATCH_INTERVAL);
-        }
+            if (!current.equals(told.getAndSet(current))) out.accept(current);
+        });
     }
 }

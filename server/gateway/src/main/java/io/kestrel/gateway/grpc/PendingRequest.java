@@ -1,6 +1,9 @@
 package io.kestrel.gateway.grpc;
 
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.AnswerSize;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -10,6 +13,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.Caller;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
@@ -20,7 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,29 +37,65 @@ import org.jspecify.annotations.Nullable;
  * the connection's event loop turns it into a reply.
  */
 final class PendingRequest implements BiConsumer<Object, Throwable> {
+    private final long client;
+    private final Charge charge;
+    private final AdmissionControl admission;
     private final Consumer<PendingRequest> onDone;
-    private final long id;
-    private final long charge;
-    private final boolean isAppend;
+    private long id;
+    private long answerBytes;
+    private boolean admitted;
+    private boolean isAppend;
     private boolean lone;
     private int members;
     private Map<Integer, String> madeKeys = Map.of();
     private @Nullable Object result;
     private @Nullable Throwable failure;
 
-    PendingRequest(ExchangeRequest request, long charge, Consumer<PendingRequest> onDone) {
-        this.id = request.id();
-        this.isAppend = request.ask().writes();
+    PendingRequest(long client, Charge charge, AdmissionControl admission, Consumer<PendingRequest> onDone) {
+        this.client = client;
         this.charge = charge;
+        this.admission = admission;
         this.onDone = onDone;
     }
 
-    long charge() {
-        return charge;
+    /** Decodes it and hands it to the store. Returns true if it has its outcome already, and then never calls {@code onDone}. */
+    boolean submit(RequestsReader.Slice bytes, @Nullable UUID pinned, Permit permit, long arrivalNanos) {
+        CompletableFuture<?> outcome;
+        try {
+            admission.requireHistory(pinned);
+            admission.admit();
+            admitted = true;
+            ExchangeRequest request = bytes.decode(charge);
+            boolean appends = request.ask().writes();
+            permit.require(appends ? Grant.APPEND : Grant.READ);
+            id = request.id();
+            outcome = ask(request, new Caller(client, arrivalNanos + timeoutNanos(request), charge));
+            isAppend = appends;
+        } catch (RuntimeException e) {
+            id = bytes.id();
+            failure = e;
+            return true;
+        }
+        if (outcome.state() != Future.State.SUCCESS) {
+            outcome.whenComplete(this);
+            return false;
+        }
+        record(outcome.resultNow(), null);
+        return true;
+    }
+
+    /** About what the events in its answer take. */
+    long answerBytes() {
+        return answerBytes;
+    }
+
+    void release() {
+        if (admitted) admission.dismiss();
+        charge.release();
     }
 
     /** Throws only if the request has not reached the store. */
-    CompletableFuture<?> submit(ExchangeRequest request, AdmissionControl admission, Caller caller) {
+    private CompletableFuture<?> ask(ExchangeRequest request, Caller caller) {
         return switch (request.ask()) {
             case ExchangeRequest.Appending appending -> {
                 Group group = appending.group();
@@ -84,9 +127,18 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
         onDone.accept(this);
     }
 
-    void record(@Nullable Object outcome, @Nullable Throwable error) {
-        result = outcome;
+    /** An answer is charged as soon as it exists, since it may wait for the event loop and then for its reader. */
+    private void record(@Nullable Object outcome, @Nullable Throwable error) {
+        answerBytes = outcome instanceof ReadResult read
+                ? AnswerSize.of(read)
+                : outcome instanceof List<?> answers ? AnswerSize.ofMissed(answers) : 0;
         failure = error;
+        result = outcome;
+        if (AnswerSize.tryCharge(charge, answerBytes)) return;
+        // A read can be refused, but an append's answer stands.
+        answerBytes = 0;
+        result = outcome instanceof List<?> answers ? AnswerSize.withoutMissed(answers) : null;
+        if (result == null) failure = AdmissionControl.overloaded();
     }
 
     void writeReply(RepliesMessage message) {
@@ -94,7 +146,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
                 && madeKeys.isEmpty()
                 && result instanceof List<?> answers
                 && answers.getFirst() instanceof AppendResult.Committed committed) message.add(id, committed);
-        else if (isAppend) message.add(appendReply(true));
+        else if (isAppend) message.add(appendReply());
         else if (result instanceof ReadResult read) message.add(id, read);
         else if (result instanceof KeyLookup lookup)
             message.add(Wire.Reply.newBuilder()
@@ -104,14 +156,10 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
         else message.add(rejection(id, Objects.requireNonNull(failure)));
     }
 
-    /** For when there is no room for the whole reply. A read can be refused, but an append's answer stands. */
-    Wire.Reply shortReply() {
-        return isAppend ? appendReply(false) : rejection(id, AdmissionControl.overloaded());
-    }
-
-    static Wire.Reply rejection(long id, Throwable failure) {
+    private Wire.Reply rejection(long id, Throwable failure) {
         var reply = Wire.Reply.newBuilder().setId(id);
         RuntimeException reason = AdmissionControl.explain(failure);
+        admission.countIfShed(reason);
         if (reason instanceof InvalidRequestException invalid) reply.setInvalid(ToWire.invalid(invalid.answer()));
         else reply.setRefused(ToWire.refused(((UnavailableException) reason).asRefusal()));
         return reply.build();
@@ -126,26 +174,27 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             madeKeys.put(member, appending.group().members().get(member).key());
     }
 
-    private Wire.Reply appendReply(boolean withMissed) {
+    private Wire.Reply appendReply() {
         List<?> answers = failure == null
                 ? (List<?>) Objects.requireNonNull(result)
                 : Collections.nCopies(members, AdmissionControl.unknownAfter(failure));
         var reply = Wire.Reply.newBuilder().setId(id);
-        if (lone) return reply.setAppend(answer(answers, 0, withMissed)).build();
+        if (lone) return reply.setAppend(answer(answers, 0)).build();
         var group = Wire.GroupResult.newBuilder();
-        for (int i = 0; i < members; i++) group.addResults(answer(answers, i, withMissed));
+        for (int i = 0; i < members; i++) group.addResults(answer(answers, i));
         return reply.setGroup(group).build();
     }
 
-    private Wire.AppendResult answer(List<?> answers, int member, boolean withMissed) {
+    private Wire.AppendResult answer(List<?> answers, int member) {
         AppendResult answer = (AppendResult) answers.get(member);
-        if (!withMissed && answer instanceof AppendResult.Conflict conflict && conflict.missed() != null) {
-            answer = new AppendResult.Conflict(
-                    conflict.cause(),
-                    new AppendResult.Missed(List.of(), conflict.missed().head(), true));
-        }
         Wire.AppendResult wire = ToWire.appendResult(answer);
         String key = madeKeys.get(member);
         return key == null ? wire : wire.toBuilder().setKey(key).build();
+    }
+
+    private static long timeoutNanos(ExchangeRequest request) {
+        long millis = request.timeoutMillis();
+        if (millis == 0) return AdmissionControl.DEFAULT_TIMEOUT.toNanos();
+        return Math.min(TimeUnit.MILLISECONDS.toNanos(millis), AdmissionControl.LONGEST_TIMEOUT.toNanos());
     }
 }

@@ -21,6 +21,7 @@ final class PlainFields {
     private int at;
     private int end;
     private int wireType;
+    private int fields;
 
     PlainFields(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
@@ -33,8 +34,14 @@ final class PlainFields {
         if (at == end) return 0;
         int tag = bytes[at++];
         if (tag < 8) throw new Unusual();
+        fields++;
         wireType = tag & 7;
         return tag >> 3;
+    }
+
+    /** How many it has met, at any depth. */
+    int fields() {
+        return fields;
     }
 
     long number() {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.grpc;
 
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.grpc.PlainFields.Unusual;
 import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
@@ -9,11 +10,13 @@ import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import java.util.ArrayList;
@@ -28,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * whatever is large, odd or wrong is left to the generated parser, so that one place says what is Invalid and why.
  */
 final class PlainRequest {
-    /** Beyond this, {@link RequestParser} counts a request's fields before anything is built from them. */
-    private static final int MOST_BYTES = 64 << 10;
-
     private static final int ENTRY_KEY = 1;
     private static final int ENTRY_VALUE = 2;
 
@@ -40,10 +40,14 @@ final class PlainRequest {
         this.in = in;
     }
 
-    static @Nullable ExchangeRequest tryRead(byte[] bytes, int offset, int length) {
-        if (length > MOST_BYTES) return null;
+    /** It charges afterwards, so what is large is left to {@link RequestParser}, which counts before it builds. */
+    static @Nullable ExchangeRequest tryRead(byte[] bytes, int offset, int length, Charge charge) {
+        if (length > AdmissionControl.LARGE_REQUEST_BYTES) return null;
         try {
-            return new PlainRequest(new PlainFields(bytes, offset, length)).request();
+            var in = new PlainFields(bytes, offset, length);
+            ExchangeRequest request = new PlainRequest(in).request();
+            if (!charge.tryGrow(Charge.ofRequest(length, in.fields()))) throw AdmissionControl.overloaded();
+            return request;
         } catch (Unusual | InvalidRequestException _) {
             return null;
         }
@@ -88,12 +92,16 @@ final class PlainRequest {
         List<Event> events = List.of();
         List<Clause> clauses = List.of();
         String key = "";
+        List<Limit> limits = List.of();
         boolean wantsMissed = false;
+        boolean neverSent = false;
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
                 case Wire.Append.EVENTS_FIELD_NUMBER -> events = plus(events, event());
                 case Wire.Append.CONDITION_FIELD_NUMBER -> clauses = plus(clauses, clause());
+                case Wire.Append.LIMITS_FIELD_NUMBER -> limits = plus(limits, limit());
+                case Wire.Append.NEVER_SENT_FIELD_NUMBER -> neverSent = in.number() != 0;
                 case Wire.Append.KEY_FIELD_NUMBER -> key = in.text();
                 case Wire.Append.WANTS_MISSED_FIELD_NUMBER -> wantsMissed = in.number() != 0;
                 default -> throw new Unusual();
@@ -101,7 +109,24 @@ final class PlainRequest {
         }
         in.leave(outer);
         if (key.isEmpty()) throw new Unusual();
-        return new Append(events, new Condition(clauses), key, wantsMissed);
+        return new Append(events, new Condition(clauses), limits, key, wantsMissed, neverSent);
+    }
+
+    private Limit limit() {
+        Query taken = null;
+        Query returned = null;
+        long atMost = 0;
+        int outer = in.enter();
+        for (int field = in.next(); field != 0; field = in.next()) {
+            switch (field) {
+                case Wire.Limit.TAKEN_FIELD_NUMBER -> taken = once(taken, query());
+                case Wire.Limit.RETURNED_FIELD_NUMBER -> returned = once(returned, query());
+                case Wire.Limit.AT_MOST_FIELD_NUMBER -> atMost = in.number();
+                default -> throw new Unusual();
+            }
+        }
+        in.leave(outer);
+        return new Limit(taken == null ? Query.ALL : taken, returned == null ? Query.ALL : returned, atMost);
     }
 
     private Event event() {

@@ -1,13 +1,12 @@
 package io.kestrel.gateway.grpc;
 
-import io.grpc.ServerCall;
-import io.kestrel.gateway.call.AdmissionControl;
-import io.kestrel.gateway.call.Budget;
 import io.kestrel.model.Member;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.PingResponse;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
-import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.RepliesMessage;
 import java.util.List;
 import java.util.UUID;
@@ -18,68 +17,67 @@ final class ReplyBuffer {
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final long MEMBERS_CHECK_NANOS = 50_000_000;
 
-    private final ServerCall<byte[], Encoded> call;
+    private static final Wire.Refused OVERLOADED =
+            ToWire.refused(Unavailable.overloaded().asRefusal());
+
+    private final GrpcStream stream;
     private final EventStore store;
     private final String nodeId;
-    private final Budget.Share share;
+    /** For the replies that the client has not taken yet. */
+    private final Charge unsent;
 
     private @Nullable RepliesMessage message;
     private @Nullable Member lastLeader;
     private Wire.Replies leaderNews = Wire.Replies.getDefaultInstance();
-    private long heldBytes;
+    private boolean pongDue;
+    /** Whether the message holds replies that no request has paid for. */
+    private boolean unpaid;
+
     private boolean toldHistory;
     private List<Member> members;
     private long membersCheckedNanos = System.nanoTime();
 
-    ReplyBuffer(ServerCall<byte[], Encoded> call, EventStore store, String nodeId, Budget.Share share) {
-        this.call = call;
+    ReplyBuffer(GrpcStream stream, EventStore store, Charge unsent) {
+        this.stream = stream;
         this.store = store;
-        this.nodeId = nodeId;
-        this.share = share;
+        this.nodeId = store.presence().node();
+        this.unsent = unsent;
         this.members = store.members();
     }
 
-    /** A large reply is charged to the connection until it has been written, so a slow reader cannot pile them up. */
     void add(PendingRequest pending) {
-        RepliesMessage replies = message();
-        int before = replies.sizeBytes();
-        pending.writeReply(replies);
-        int bytes = replies.sizeBytes() - before;
-        if (before > 0 && before + bytes > MESSAGE_BYTES) {
-            // A large reply travels alone, so that no message is much larger than the largest reply.
-            replies.cutTo(before);
-            flush();
-            add(pending);
-        } else if (bytes > AdmissionControl.SMALL_ANSWER_BYTES || !call.isReady()) {
-            if (share.tryHold(bytes)) {
-                heldBytes += bytes;
-            } else {
-                replies.cutTo(before);
-                replies.add(pending.shortReply());
-            }
-        }
+        // A large reply travels alone, so that no message is much larger than the largest reply.
+        if (pending.answerBytes() > MESSAGE_BYTES / 2) flush();
+        pending.writeReply(message());
         if (message().sizeBytes() >= MESSAGE_BYTES) flush();
     }
 
-    void add(Wire.Reply reply) {
-        if (message().sizeBytes() + reply.getSerializedSize() > MESSAGE_BYTES) flush();
-        message().add(reply);
+    void addOverloaded(long id) {
+        message().add(Wire.Reply.newBuilder().setId(id).setRefused(OVERLOADED).build());
+        if (message().sizeBytes() >= MESSAGE_BYTES) flush();
     }
 
-    void addPong(PingResponse presence) {
-        flush();
-        toldHistory = false;
-        var pong = Wire.Pong.newBuilder()
-                .setReady(presence.ready())
-                .setIsLeader(presence.leads())
-                .setTerm(presence.term());
-        message().add(Wire.Replies.newBuilder().setPong(pong).build());
+    /** Refuses a request that had no room even to wait. If the client does not read either, its stream ends. */
+    void addUnpaid(long id) {
+        unpaid = true;
+        addOverloaded(id);
+    }
+
+    /** Pings that arrive together get one pong. */
+    void addPong() {
+        unpaid = true;
+        pongDue = true;
+    }
+
+    boolean hasPong() {
+        return pongDue;
     }
 
     void flush() {
+        if (pongDue) writePong(store.presence());
         RepliesMessage full = message;
         message = null;
-        if (full == null || full.sizeBytes() == 0) return;
+        if (full == null) return;
         UUID history = toldHistory ? null : store.history();
         if (history != null) {
             full.add(Wire.Replies.newBuilder().setHistory(history.toString()).build());
@@ -89,7 +87,29 @@ final class ReplyBuffer {
         if (leader != null && !leader.id().equals(nodeId)) full.add(newsOf(leader));
         if (membersHaveChanged())
             full.add(Wire.Replies.newBuilder().setMembersChanged(true).build());
-        call.sendMessage(full.finish());
+        stream.send(full.finish());
+        long unchargedBytes = stream.heldBytes() - unsent.bytes();
+        if (unpaid && !unsent.tryGrow(unchargedBytes)) stream.abort(MessageReader.NO_ROOM);
+        else unsent.resize(stream.heldBytes());
+        unpaid = false;
+    }
+
+    void onSent() {
+        unsent.resize(Math.min(unsent.bytes(), stream.heldBytes()));
+    }
+
+    void close() {
+        unsent.release();
+    }
+
+    private void writePong(PingResponse presence) {
+        pongDue = false;
+        toldHistory = false;
+        var pong = Wire.Pong.newBuilder()
+                .setReady(presence.ready())
+                .setIsLeader(presence.leads())
+                .setTerm(presence.term());
+        message().add(Wire.Replies.newBuilder().setPong(pong).build());
     }
 
     private Wire.Replies newsOf(Member leader) {
@@ -110,13 +130,6 @@ final class ReplyBuffer {
         List<Member> before = members;
         members = store.members();
         return !members.equals(before);
-    }
-
-    /** The transport has written what it was given, or never will. */
-    void releaseWritten() {
-        if (heldBytes == 0) return;
-        share.release(heldBytes);
-        heldBytes = 0;
     }
 
     private RepliesMessage message() {

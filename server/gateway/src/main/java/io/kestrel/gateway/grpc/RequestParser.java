@@ -5,8 +5,11 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.api.HeapLimits;
 import java.io.IOException;
 
 /** Parses a client's bytes into a message, so that whatever is wrong with them becomes an Invalid answer. */
@@ -14,30 +17,36 @@ public final class RequestParser {
     /** Twice the limit on an append's events, which leaves room for framing and for its condition. */
     private static final int LARGEST_REQUEST_BYTES = 2 * Limits.APPEND_BYTES;
 
-    private static final int CENSUS_ABOVE_BYTES = 64 << 10;
     /** Members and their events, and a clause, a query and an item for each query item, with some to spare. */
     private static final int MOST_MESSAGES = 2 * Limits.EVENTS_PER_APPEND + 5 * Limits.QUERY_ITEMS;
 
     private static final int MOST_FIELDS =
             Limits.EVENTS_PER_APPEND * (Limits.TAGS_PER_EVENT + Limits.METADATA_ENTRIES + 16);
 
+    private final boolean large;
     private int messages;
     private int fields;
 
-    private RequestParser() {}
+    private RequestParser(boolean large) {
+        this.large = large;
+    }
 
+    /** Charges for what it builds, and for the model that is made from that. */
     @SuppressWarnings("unchecked") // A message's parser makes messages of its own type.
-    public static <M extends Message> M parse(M prototype, byte[] bytes, int offset, int length) {
+    public static <M extends Message> M parse(M prototype, byte[] bytes, int offset, int length, Charge charge) {
+        if (!HeapLimits.hasRoomFor(length)) throw WireSizeEstimator.verdict(prototype, bytes, offset, length);
         if (length > LARGEST_REQUEST_BYTES) {
             throw InvalidRequestException.tooLarge(
                     "request",
                     "is %d bytes, but an append may hold %d; split it".formatted(length, Limits.APPEND_BYTES));
         }
         try {
-            if (length > CENSUS_ABOVE_BYTES) {
-                new RequestParser()
-                        .count(prototype.getDescriptorForType(), CodedInputStream.newInstance(bytes, offset, length));
-            }
+            var census = new RequestParser(length > AdmissionControl.LARGE_REQUEST_BYTES);
+            CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
+            in.pushLimit(length);
+            census.count(prototype.getDescriptorForType(), in);
+            if (!charge.tryGrow(Charge.ofRequest(length, (long) census.fields + census.messages)))
+                throw AdmissionControl.overloaded();
             return (M) prototype.getParserForType().parseFrom(bytes, offset, length);
         } catch (IOException e) {
             throw malformed(prototype, e);
@@ -51,12 +60,18 @@ public final class RequestParser {
                         .formatted(prototype.getDescriptorForType().getFullName(), cause.getMessage()));
     }
 
-    /** Two bytes can encode an object of a hundred, so a large request is counted before anything is built from it. */
+    /** Two bytes can encode an object of a hundred, so a request is counted before anything is built from it. */
     private void count(Descriptor type, CodedInputStream in) throws IOException {
         for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
             int number = WireFormat.getTagFieldNumber(tag);
             FieldDescriptor field = type.findFieldByNumber(number);
             if (field == null || field.getLiteType().getWireType() != WireFormat.getTagWireType(tag)) {
+                if (!large) {
+                    // Whoever reads the message says better what is wrong with it, and may not mind.
+                    fields += in.getBytesUntilLimit() / 2;
+                    in.skipRawBytes(in.getBytesUntilLimit());
+                    return;
+                }
                 throw InvalidRequestException.malformed(
                         "#" + number, "is no field of " + type.getFullName() + "; use this server's .proto files");
             }

@@ -2,7 +2,8 @@ package io.kestrel.gateway.grpc;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import io.kestrel.node.api.HeapLimits;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
 
@@ -17,12 +18,13 @@ final class RequestsReader {
             Wire.Requests.HISTORY_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int ID_TAG = Wire.Request.ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
 
+    /** A message is split on the event loop, in one go. */
+    private static final int MOST_FIELDS = 100_000;
+
     private final byte[] bytes;
     private final CodedInputStream in;
     private String history = "";
     private int remaining;
-    private int offset;
-    private int length;
 
     /** Checks all the framing first, so that a message that cannot be split is rejected before any of it runs. */
     RequestsReader(byte[] bytes) {
@@ -30,7 +32,11 @@ final class RequestsReader {
         this.in = CodedInputStream.newInstance(bytes);
         try {
             CodedInputStream survey = CodedInputStream.newInstance(bytes);
+            int fields = 0;
             for (int tag = survey.readTag(); tag != 0; tag = survey.readTag()) {
+                if (++fields > MOST_FIELDS)
+                    throw InvalidRequestException.tooLarge(
+                            "requests", "a message may hold " + MOST_FIELDS + " requests; split it");
                 if (tag == HISTORY_TAG) {
                     history = survey.readStringRequireUtf8();
                 } else if (tag == REQUEST_TAG) {
@@ -53,44 +59,46 @@ final class RequestsReader {
         return remaining > 0;
     }
 
-    /** Moves to the next request, and returns its size in bytes. */
-    int advance() {
+    int remaining() {
+        return remaining;
+    }
+
+    Slice next() {
         try {
             while (in.readTag() == HISTORY_TAG) in.skipField(HISTORY_TAG);
-            length = in.readRawVarint32();
-            offset = in.getTotalBytesRead();
+            int length = in.readRawVarint32();
+            var request = new Slice(bytes, in.getTotalBytesRead(), length);
             in.skipRawBytes(length);
             remaining--;
-            return length;
+            return request;
         } catch (IOException e) {
             throw new IllegalStateException("the framing was checked already", e);
         }
     }
 
-    ExchangeRequest request() {
-        if (!HeapLimits.hasRoomFor(length))
-            throw WireSizeEstimator.verdict(Wire.Request.getDefaultInstance(), bytes, offset, length);
-        return PlainRequest.tryRead(bytes, offset, length) instanceof ExchangeRequest plain
-                ? plain
-                : ExchangeRequest.of(parse());
-    }
+    /** One request, still as bytes. */
+    record Slice(byte[] bytes, int offset, int length) {
+        /** Charges for what it builds. */
+        ExchangeRequest decode(Charge charge) {
+            return PlainRequest.tryRead(bytes, offset, length, charge) instanceof ExchangeRequest plain
+                    ? plain
+                    : ExchangeRequest.of(
+                            RequestParser.parse(Wire.Request.getDefaultInstance(), bytes, offset, length, charge));
+        }
 
-    Wire.Request parse() {
-        return RequestParser.parse(Wire.Request.getDefaultInstance(), bytes, offset, length);
-    }
-
-    /** The id of a request that was not or could not be parsed, or 0 if even that cannot be found. */
-    long salvageId() {
-        CodedInputStream request = CodedInputStream.newInstance(bytes, offset, length);
-        long id = 0;
-        try {
-            for (int tag = request.readTag(); tag != 0; tag = request.readTag()) {
-                if (tag == ID_TAG) id = request.readUInt64();
-                else request.skipField(tag);
+        /** For a request that was not or could not be decoded. It is 0 if even that cannot be found. */
+        long id() {
+            CodedInputStream request = CodedInputStream.newInstance(bytes, offset, length);
+            long id = 0;
+            try {
+                for (int tag = request.readTag(); tag != 0; tag = request.readTag()) {
+                    if (tag == ID_TAG) id = request.readUInt64();
+                    else request.skipField(tag);
+                }
+                return id;
+            } catch (IOException damaged) {
+                return id;
             }
-            return id;
-        } catch (IOException damaged) {
-            return id;
         }
     }
 }

@@ -1,10 +1,7 @@
 package io.kestrel.gateway.grpc;
 
-import io.grpc.MethodDescriptor;
-import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
-import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.Append;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -18,7 +15,6 @@ import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
-import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.PageCodec;
 import java.util.List;
@@ -26,15 +22,14 @@ import java.util.function.Consumer;
 
 /** {@code kestrel.v1.Store}. */
 final class StoreService {
-    private static final MethodDescriptor<Encoded, Encoded> EXCHANGE = StoreGrpc.getExchangeMethod().toBuilder(
-                    Encoded.MARSHALLER, Encoded.MARSHALLER)
-            .build();
-
     private StoreService() {}
 
-    static ServerServiceDefinition bind(AdmissionControl admission, Transport transport) {
+    static Service bind(AdmissionControl admission) {
         return new Service(StoreGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
-                .raw(EXCHANGE, (call, headers) -> new Exchange(call, transport.currentLoop(), admission).open(headers))
+                .raw(
+                        StoreGrpc.getExchangeMethod(),
+                        (stream, headers, permit) ->
+                                new Exchange(stream, GrpcHeaders.pinnedHistory(headers), permit, admission))
                 .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))
                 .unary(
@@ -44,8 +39,7 @@ final class StoreService {
                 .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
                 .unary(StoreGrpc.getListRulesMethod(), StoreService::listRules)
                 .streaming(PageCodec.SCAN, StoreService::scan)
-                .streaming(PageCodec.SUBSCRIBE, StoreService::subscribe)
-                .build();
+                .streaming(PageCodec.SUBSCRIBE, StoreService::subscribe);
     }
 
     private static Wire.AppendResult append(Wire.Append request, Call call) {

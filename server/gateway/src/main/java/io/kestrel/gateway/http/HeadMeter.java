@@ -1,19 +1,22 @@
 package io.kestrel.gateway.http;
 
-import io.kestrel.gateway.call.Budget;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.function.Supplier;
 
 /** Charges a long URL and headers to their connection while the codec, which comes next, is still gathering them. */
 final class HeadMeter extends ChannelInboundHandlerAdapter {
-    private static final int FREE_BYTES = 16 << 10;
+    /** The charge for the connection covers this much. */
+    static final int FREE_BYTES = 16 << 10;
 
-    private final Budget.Share share;
+    private final Supplier<MemoryAccount.Share> share;
     private long undecodedBytes;
-    private long heldBytes;
+    private Charge charge = Charge.NONE;
 
-    HeadMeter(Budget.Share share) {
+    HeadMeter(Supplier<MemoryAccount.Share> share) {
         this.share = share;
     }
 
@@ -29,8 +32,8 @@ final class HeadMeter extends ChannelInboundHandlerAdapter {
         context.fireChannelRead(message);
         if (undecodedBytes <= FREE_BYTES) return;
         release();
-        if (share.tryHold(undecodedBytes)) heldBytes = undecodedBytes;
-        else context.close();
+        charge = share.get().open();
+        if (!charge.tryGrow(undecodedBytes)) context.close();
     }
 
     @Override
@@ -39,7 +42,7 @@ final class HeadMeter extends ChannelInboundHandlerAdapter {
     }
 
     private void release() {
-        if (heldBytes > 0) share.release(heldBytes);
-        heldBytes = 0;
+        charge.release();
+        charge = Charge.NONE;
     }
 }

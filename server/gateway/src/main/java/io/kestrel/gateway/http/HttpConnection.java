@@ -52,13 +52,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean answering;
     private boolean admitted;
 
-    HttpConnection(Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
+    HttpConnection(
+            Channel channel, Client client, AccessControl accessControl, AdmissionControl admission, Router router) {
         this.channel = channel;
         this.admission = admission;
         this.router = router;
         this.accessControl = accessControl;
-        this.client = admission.newClient();
-        this.headMeter = new HeadMeter(client.arriving());
+        this.client = client;
+        this.headMeter = new HeadMeter(client::requests);
     }
 
     HeadMeter headMeter() {
@@ -118,12 +119,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** The token is checked before the body arrives, so that a stranger's body is never kept. */
     private Upload receive(HttpRequest head) {
-        var upload = new Upload(head, client.arriving());
+        var upload = new Upload(head);
+        boolean hasRoom = true;
         try {
             accessControl.sites().check(head);
             upload.identifiedAs(accessControl.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
             if (!admitted) accessControl.preAuthLimiter().admit(channel.localAddress(), channel.remoteAddress());
             admitted = true;
+            hasRoom = client.identify(upload.pass());
         } catch (InvalidRequestException denial) {
             if (router.needsNoToken(head)) {
                 upload.identifiedAs(TokenState.ANYONE);
@@ -134,7 +137,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 upload.reject(denial);
             }
         }
+        boolean charged = upload.chargeTo(client.requests().open());
+        if (charged && hasRoom) return upload;
+        if (!upload.isRejected() && !isSpared(head)) upload.reject(AdmissionControl.overloaded());
+        // The charge for a connection covers one short head. With more than that, it cannot stay.
+        if (!hasRoom || !waiting.isEmpty() || upload.headBytes() > HeadMeter.FREE_BYTES) last = upload;
         return upload;
+    }
+
+    /** An operator needs the status most when the node is overloaded, and a supervisor would restart it for a failed probe. */
+    private static boolean isSpared(HttpRequest head) {
+        return head.uri().startsWith(AdminRoutes.STATUS) || ProbeRoutes.isProbe(head.uri());
     }
 
     /** Without the parameters, among which a careless client may have put its secret. */
@@ -154,15 +167,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
         var response = new Response(channel, modern, written -> written.addListener(_ -> onAnswered(keepOpen)));
         if (!keepOpen) response.header("Connection", "close");
-        // An operator needs the status most when the node is overloaded, and a supervisor would restart it for a failed
-        // probe.
-        boolean spared = next.head().uri().startsWith(AdminRoutes.STATUS)
-                || ProbeRoutes.isProbe(next.head().uri());
+        boolean spared = isSpared(next.head());
         Duration waited = spared ? Duration.ZERO : Transport.sinceArrival(channel);
-        if (!spared && !pipelined && LoadShedder.sheds(waited)) {
+        if (!spared && !pipelined && SocketQueueShedder.sheds(waited)) {
             next.release();
             admission.countShed();
-            response.refuse(LoadShedder.REFUSAL);
+            response.refuse(SocketQueueShedder.REFUSAL);
             return;
         }
         try {
@@ -174,13 +184,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                             channel.remoteAddress(),
                             accessControl.audit())
                     .require();
-            Call started = new Call(admission, client, permit, timeLeft(request, waited), channel::isWritable);
-            if (!request.path().equals(AdminRoutes.STATUS) && !ProbeRoutes.isProbe(request.path()))
-                started.admit(request.bodyBytes());
+            Call started = new Call(
+                    admission,
+                    client,
+                    permit,
+                    timeLeft(request, waited),
+                    channel::isWritable,
+                    next.charge().retain());
             call = started;
+            if (!request.path().equals(AdminRoutes.STATUS) && !ProbeRoutes.isProbe(request.path())) started.admit();
             router.dispatch(request, permit, started, response);
         } catch (InvalidRequestException | UnavailableException e) {
+            admission.countIfShed(e);
             HttpAnswers.sendFailure(response, e);
+        } finally {
+            next.release();
         }
     }
 

@@ -4,17 +4,13 @@ import io.kestrel.gateway.access.AccessControl;
 import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.access.Tokens;
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.Transport;
 import io.kestrel.node.api.Administration;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,22 +51,11 @@ public final class HttpServer implements AutoCloseable {
                 accessControl.sites(),
                 accessControl.audit());
         HttpWarmUp.run(transport, channel -> equip(channel, open, admission, router));
-        ServerBootstrap server = new ServerBootstrap()
-                .group(transport.acceptor(), transport.loops())
-                .channelFactory(transport.listeners(accessControl.preAuthLimiter()))
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.SO_BACKLOG, Transport.BACKLOG)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        equip(channel, accessControl, admission, router);
-                    }
-                });
-        return new HttpServer(Transport.bind("HTTP", address, () -> {
-            ChannelFuture bound = server.bind(address).awaitUninterruptibly();
-            if (!bound.isSuccess()) throw new IOException(bound.cause());
-            return bound.channel();
-        }));
+        return new HttpServer(transport.listen(
+                "HTTP",
+                address,
+                accessControl.preAuthLimiter(),
+                channel -> equip(channel, accessControl, admission, router)));
     }
 
     private static void equip(Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
@@ -80,11 +65,13 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxInitialLineLength(LONGEST_URL_BYTES)
                 .setMaxHeaderSize(LONGEST_HEADERS_BYTES)
                 .setMaxChunkSize(64 << 10);
-        var connection = new HttpConnection(channel, accessControl, admission, router);
+        Client client = admission.newClient();
+        var connection = new HttpConnection(channel, client, accessControl, admission, router);
         channel.pipeline()
                 .addLast(
+                        client,
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        new LoadShedder(admission),
+                        new SocketQueueShedder(admission),
                         connection.headMeter(),
                         new HttpServerCodec(limits),
                         connection);

@@ -2,6 +2,7 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.protocol.FromWire;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Finds a request's route, and runs it or says why not. */
 final class Router {
     private static final String HISTORY = "Kestrel-History";
-    /** Parsing more would hold up the event loop's other connections. */
-    private static final int LARGEST_INLINE_BODY_BYTES = 64 << 10;
-
     private final Map<String, Map<HttpMethod, Route>> routes = new TreeMap<>();
 
     Router(List<Route> list) {
@@ -47,7 +45,7 @@ final class Router {
         Route route = routesAt(request.path()).get(request.method());
         boolean blocks = route != null && route.blocks();
         if (blocks) response.paceBy(call);
-        if (blocks || request.bodyBytes() > LARGEST_INLINE_BODY_BYTES)
+        if (blocks || request.bodyBytes() > AdmissionControl.LARGE_REQUEST_BYTES)
             call.start(() -> serve(route, request, permit, call, response));
         else serve(route, request, permit, call, response);
     }

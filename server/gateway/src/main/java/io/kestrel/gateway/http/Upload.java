@@ -2,42 +2,63 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.TokenState;
 import io.kestrel.gateway.call.AdmissionControl;
-import io.kestrel.gateway.call.Budget;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.HeapLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.ByteProcessor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request as it arrives. Its body is charged to the connection as it grows. One that is turned away is still read to
+ * A request as it arrives. It is charged as it grows, for what it will hold once it is decoded. One that is turned away is still read to
  * its end, since most clients look at no answer before they have sent everything.
  */
 final class Upload {
     static final int LARGEST_BODY_BYTES = 32 << 20;
 
     private final HttpRequest head;
-    private final Budget.Share share;
+    private final long headBytes;
+    private final ValueCounter values = new ValueCounter();
+    private Charge charge = Charge.NONE;
     private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private long receivedBytes;
-    private long heldBytes;
+
     private @Nullable RuntimeException rejection;
     private @Nullable TokenState pass;
     /** Set once the body is known to be more than this node can hold. */
     private @Nullable JsonSizeEstimator estimator;
 
-    Upload(HttpRequest head, Budget.Share share) {
+    Upload(HttpRequest head) {
         this.head = head;
-        this.share = share;
+        long bytes = head.uri().length();
+        for (Map.Entry<String, String> header : head.headers())
+            bytes += header.getKey().length() + header.getValue().length();
+        this.headBytes = bytes;
         long declaredBytes = HttpUtil.getContentLength(head, 0L);
         if (declaredBytes > LARGEST_BODY_BYTES) rejection = tooLarge();
         else if (!HeapLimits.hasRoomFor(declaredBytes)) estimator = new JsonSizeEstimator();
+    }
+
+    /** Returns whether there was room for its head. */
+    boolean chargeTo(Charge empty) {
+        charge = empty;
+        return charge.tryGrow(cost());
+    }
+
+    Charge charge() {
+        return charge;
+    }
+
+    long headBytes() {
+        return headBytes;
     }
 
     HttpRequest head() {
@@ -64,46 +85,54 @@ final class Upload {
     void add(ByteBuf content) throws IOException {
         receivedBytes += content.readableBytes();
         if (rejection != null || !content.isReadable()) return;
-        // Asked for as a whole each time, so that it counts as the one request that it is.
-        release();
+
         if (receivedBytes > LARGEST_BODY_BYTES) {
             reject(tooLarge());
         } else if (estimator != null || !HeapLimits.hasRoomFor(receivedBytes)) {
             weigh(content);
-        } else if (share.tryHold(receivedBytes)) {
-            heldBytes = receivedBytes;
-            content.readBytes(body, content.readableBytes());
         } else {
-            reject(AdmissionControl.overloaded());
+            content.forEachByte(values);
+            content.readBytes(body, content.readableBytes());
+            if (!charge.tryGrow(cost() - charge.bytes())) reject(AdmissionControl.overloaded());
         }
+    }
+
+    /** A query in a URL takes at least four characters for each of its names. */
+    private long cost() {
+        int parameters = head.uri().indexOf('?');
+        long inUrl = parameters < 0 ? 0 : (head.uri().length() - parameters) / 4;
+        return Charge.ofRequest(
+                headBytes + body.size(), head.headers().size() + inUrl + (body.size() == 0 ? 0 : values.count));
+    }
+
+    private void dropBody() {
+        body = new ByteArrayOutputStream(0);
+        charge.resize(Math.min(charge.bytes(), cost()));
     }
 
     private void weigh(ByteBuf content) {
         if (estimator == null) {
             estimator = new JsonSizeEstimator();
             estimator.add(Unpooled.wrappedBuffer(body.toByteArray()));
-            body = new ByteArrayOutputStream(0);
+            dropBody();
         }
         estimator.add(content);
     }
 
     void reject(RuntimeException reason) {
         rejection = reason;
-        body = new ByteArrayOutputStream(0);
-        release();
+        dropBody();
     }
 
     /** Throws the reason if the request was turned away. */
     Request finish() {
-        release();
         if (rejection != null) throw rejection;
         if (estimator != null) throw estimator.verdict();
         return new Request(head, body.toByteArray());
     }
 
     void release() {
-        share.release(heldBytes);
-        heldBytes = 0;
+        charge.release();
     }
 
     private static InvalidRequestException tooLarge() {
@@ -111,5 +140,21 @@ final class Upload {
                 "body",
                 "is over %d bytes, and an append may hold %d; split it"
                         .formatted(LARGEST_BODY_BYTES, Limits.APPEND_BYTES));
+    }
+
+    /** Counts the values of a JSON text, each of which may become an object. */
+    private static final class ValueCounter implements ByteProcessor {
+        private long count;
+        private boolean inString;
+        private boolean escaped;
+
+        @Override
+        public boolean process(byte next) {
+            if (escaped) escaped = false;
+            else if (next == '"') inString = !inString;
+            else if (inString) escaped = next == '\\';
+            else if (next == ',' || next == '[' || next == '{') count++;
+            return true;
+        }
     }
 }

@@ -86,7 +86,6 @@ public final class Metrics {
         registry.getPrometheusRegistry().register(new RuleDeclines(() -> figures));
         gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
         gauge("in_flight_bytes", "Bytes held by requests and unwritten answers", admission::bytesInFlight);
-        gauge("append_queue_bytes", "Bytes of appends that wait for the sequencer", detail("waitingAppendBytes"));
     }
 
     private void addReplication() {

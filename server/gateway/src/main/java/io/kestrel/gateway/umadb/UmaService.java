@@ -1,6 +1,5 @@
 package io.kestrel.gateway.umadb;
 
-import io.grpc.ServerServiceDefinition;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.grpc.PageSplitter;
@@ -19,7 +18,7 @@ import java.util.function.Consumer;
 public final class UmaService {
     private UmaService() {}
 
-    public static ServerServiceDefinition bind(AdmissionControl admission) {
+    public static Service bind(AdmissionControl admission) {
         return new Service(DCBGrpc.getServiceDescriptor(), admission, UmaWire::toStatus)
                 .unary(
                         DCBGrpc.getAppendMethod(),
@@ -29,8 +28,7 @@ public final class UmaService {
                 .unary(DCBGrpc.getHeadMethod(), (_, call) -> head(call))
                 .unary(DCBGrpc.getGetTrackingInfoMethod(), UmaService::tracked)
                 .streaming(DCBGrpc.getReadMethod(), UmaService::read)
-                .streaming(DCBGrpc.getSubscribeMethod(), UmaService::subscribe)
-                .build();
+                .streaming(DCBGrpc.getSubscribeMethod(), UmaService::subscribe);
     }
 
     /** The last event that a client can see, so that one who waits for a subscription to reach it is not left waiting. */

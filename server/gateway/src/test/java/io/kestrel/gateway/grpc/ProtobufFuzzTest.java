@@ -12,14 +12,21 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -27,6 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 class ProtobufFuzzTest {
@@ -64,14 +73,79 @@ class ProtobufFuzzTest {
             var envelope = new RequestsReader(input);
             List<Wire.Request> requests = new ArrayList<>();
             while (envelope.hasNext()) {
-                envelope.advance();
-                long id = envelope.salvageId();
-                requests.add(envelope.parse());
+                RequestsReader.Slice next = envelope.next();
+                long id = next.id();
+                requests.add(RequestParser.parse(
+                        Wire.Request.getDefaultInstance(), input, next.offset(), next.length(), Charge.NONE));
                 assertThat(id).isEqualTo(requests.getLast().getId());
             }
             assertThat(requests).isEqualTo(parsedWhole(input));
             requests.forEach(ProtobufFuzzTest::understand);
         });
+    }
+
+    @Test
+    void aMessageThatIsSkippedAByteAtATimeShowsTheSameIdsAndHistory() {
+        var message = Wire.Requests.newBuilder().setHistory(new UUID(3, 4).toString());
+        message.addRequestsBuilder().setId(1L << 40).setTimeoutMillis(9).setAppend(ToWire.append(APPEND));
+        message.addRequestsBuilder();
+        message.addRequestsBuilder().setId(3);
+
+        Mutator.fuzz(List.of(message.build().toByteArray()), FRAGMENTS, input -> {
+            var reader = new RequestsReader(input);
+            List<Long> expected = new ArrayList<>();
+            while (reader.hasNext()) expected.add(reader.next().id());
+            List<Long> ids = new ArrayList<>();
+            List<String> histories = new ArrayList<>(List.of(""));
+            var skipper = new RequestSkipper(ids::add, histories::add);
+            boolean followed = true;
+            for (int at = 0; at < input.length && followed; at++)
+                followed = skipper.skip(Unpooled.wrappedBuffer(input, at, 1), at == input.length - 1);
+
+            // A refusal under a wrong id would be a false promise about another request.
+            assertThat(ids).isEqualTo(followed ? expected : expected.subList(0, ids.size()));
+            if (!followed) throw InvalidRequestException.malformed("request", "is unusual");
+            if (reader.history().matches("[-0-9a-f]+")) assertThat(histories).endsWith(reader.history());
+        });
+    }
+
+    @Test
+    void whatIsInflatedInStepsIsWhatTheJdkWouldInflate() throws IOException {
+        List<byte[]> seeds = new ArrayList<>();
+        for (int size : new int[] {0, 100, 70_000}) {
+            var packed = new ByteArrayOutputStream();
+            try (var out = new GZIPOutputStream(packed)) {
+                out.write("seat".repeat(size / 4).getBytes(StandardCharsets.US_ASCII));
+            }
+            seeds.add(packed.toByteArray());
+            assertThat(inflate(packed.toByteArray())).hasSize(size);
+        }
+
+        Mutator.fuzz(seeds, FRAGMENTS, input -> {
+            byte[] inflated = inflate(input);
+            // The checksum of a header is not looked at.
+            if ((input[3] & 2) != 0) return;
+            assertThatCode(() -> assertThat(new GZIPInputStream(new ByteArrayInputStream(input)).readAllBytes())
+                            .isEqualTo(inflated))
+                    .doesNotThrowAnyException();
+        });
+    }
+
+    private static byte[] inflate(byte[] gzip) {
+        try {
+            long length = Inflation.declaredLength(gzip);
+            if (length > 1 << 20) throw new IOException("too large");
+            var inflation = new Inflation(gzip, (int) length);
+            try {
+                for (int steps = 0; !inflation.advance(); steps++)
+                    assertThat(steps).isLessThan(100);
+                return inflation.inflated();
+            } finally {
+                inflation.close();
+            }
+        } catch (IOException e) {
+            throw InvalidRequestException.malformed("message", "is not gzip");
+        }
     }
 
     @Test
@@ -82,6 +156,10 @@ class ProtobufFuzzTest {
         List<byte[]> requests = Stream.of(
                         Wire.Request.newBuilder().setAppend(ToWire.append(APPEND.askingForMissed())),
                         Wire.Request.newBuilder()
+                                .setAppend(ToWire.append(APPEND.within(
+                                                Limit.atMost(6, QUERY).less(Query.tagged("b")), Limit.atMost(0, QUERY))
+                                        .withNeverSent(true))),
+                        Wire.Request.newBuilder()
                                 .setGroup(ToWire.group(new Group(APPEND.condition(), Collections.nCopies(5, APPEND)))),
                         Wire.Request.newBuilder().setRead(ToWire.read(read)),
                         Wire.Request.newBuilder().setRead(ToWire.read(read.with(Consistency.ANY))))
@@ -89,10 +167,11 @@ class ProtobufFuzzTest {
                         request.setId(1000).setTimeoutMillis(5000).build().toByteArray())
                 .toList();
         for (byte[] request : requests)
-            assertThat(PlainRequest.tryRead(request, 0, request.length)).isNotNull();
+            assertThat(PlainRequest.tryRead(request, 0, request.length, Charge.NONE))
+                    .isNotNull();
 
         Mutator.fuzz(requests, FRAGMENTS, input -> {
-            ExchangeRequest plain = PlainRequest.tryRead(input, 0, input.length);
+            ExchangeRequest plain = PlainRequest.tryRead(input, 0, input.length, Charge.NONE);
             if (plain == null) throw InvalidRequestException.malformed("request", "is left to the generated parser");
             assertThatCode(() -> assertThat(plain).isEqualTo(ExchangeRequest.of(Wire.Request.parseFrom(input))))
                     .doesNotThrowAnyException();
@@ -108,7 +187,8 @@ class ProtobufFuzzTest {
                 .toByteString();
         Mutator.fuzz(List.of(ToWire.append(APPEND).toByteArray()), FRAGMENTS, input -> {
             byte[] padded = padding.concat(ByteString.copyFrom(input)).toByteArray();
-            FromWire.append(RequestParser.parse(Wire.Append.getDefaultInstance(), padded, 0, padded.length));
+            FromWire.append(
+                    RequestParser.parse(Wire.Append.getDefaultInstance(), padded, 0, padded.length, Charge.NONE));
         });
     }
 

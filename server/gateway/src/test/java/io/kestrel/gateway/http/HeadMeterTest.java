@@ -2,7 +2,7 @@ package io.kestrel.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.gateway.call.Budget;
+import io.kestrel.node.admission.MemoryAccount;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class HeadMeterTest {
     private static final int URL_BYTES = 200_000;
 
-    private final Budget budget = new Budget(5 * URL_BYTES);
+    private final MemoryAccount budget = new MemoryAccount(10 * URL_BYTES, 0);
+    private final MemoryAccount.Group strangers = budget.newGroup(false);
 
     @Test
     void unfinishedUrlsNeverHoldMoreThanTheBudgetAndGiveItBack() {
@@ -21,14 +22,14 @@ class HeadMeterTest {
 
         long open = senders.stream().filter(EmbeddedChannel::isOpen).count();
         assertThat(open).isBetween(1L, 5L);
-        assertThat(budget.used()).isEqualTo(open * URL_BYTES);
+        assertThat(budget.usedBytes()).isEqualTo(open * URL_BYTES);
 
         senders.forEach(EmbeddedChannel::close);
-        assertThat(budget.used()).isZero();
+        assertThat(budget.usedBytes()).isZero();
     }
 
     private EmbeddedChannel sendUnfinishedUrl() {
-        var channel = new EmbeddedChannel(new HeadMeter(budget.newShare()));
+        var channel = new EmbeddedChannel(new HeadMeter(strangers::newShare));
         channel.writeInbound(Unpooled.wrappedBuffer(new byte[URL_BYTES]));
         return channel;
     }

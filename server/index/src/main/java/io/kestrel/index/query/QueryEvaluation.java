@@ -10,11 +10,10 @@ import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one question about one range, which is not empty, by turning its query into counts or cursors. */
@@ -126,16 +125,26 @@ final class QueryEvaluation {
     /** "Held on this fan, or sold on this fan" is "held or sold on this fan", which is a single list. */
     private static List<Query.Item> oneItemPerTagSet(List<Query.Item> items) {
         if (items.size() == 1) return items;
-        Map<Set<String>, Query.Item> byTags = new LinkedHashMap<>();
-        for (Query.Item item : items) byTags.merge(Set.copyOf(item.tags()), item, QueryEvaluation::withTypesOfBoth);
-        return List.copyOf(byTags.values());
+        // Sorted, and not hashed: a client can choose tags that share a hash.
+        Map<String[], List<Query.Item>> byTags = new TreeMap<>(Arrays::compare);
+        for (Query.Item item : items) {
+            String[] tags = item.tags().toArray(String[]::new);
+            Arrays.sort(tags);
+            byTags.computeIfAbsent(tags, _ -> new ArrayList<>(2)).add(item);
+        }
+        if (byTags.size() == items.size()) return items;
+        List<Query.Item> merged = new ArrayList<>(byTags.size());
+        for (List<Query.Item> alike : byTags.values()) merged.add(withTypesOfAll(alike));
+        return merged;
     }
 
-    private static Query.Item withTypesOfBoth(Query.Item one, Query.Item other) {
-        if (one.types().isEmpty()) return one;
-        if (other.types().isEmpty()) return other;
-        return new Query.Item(
-                Stream.concat(one.types().stream(), other.types().stream()).toList(), one.tags());
+    private static Query.Item withTypesOfAll(List<Query.Item> alike) {
+        List<String> types = new ArrayList<>();
+        for (Query.Item item : alike) {
+            if (item.types().isEmpty()) return item;
+            types.addAll(item.types());
+        }
+        return new Query.Item(types, alike.getFirst().tags());
     }
 
     /** An event has one type, so it cannot match two such items, and their counts add up. */

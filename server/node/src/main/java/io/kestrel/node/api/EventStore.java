@@ -11,6 +11,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
+import io.kestrel.node.admission.MemoryAccount;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,9 @@ public interface EventStore {
 
     /** Completes once this node has reached {@code after}. The caller's deadline bounds only that wait. */
     CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller);
+
+    /** Where callers charge what their requests hold. The node charges here what its peers forward. */
+    MemoryAccount memory();
 
     NodeStatus status();
 

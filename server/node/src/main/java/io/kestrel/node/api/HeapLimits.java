@@ -1,10 +1,11 @@
 package io.kestrel.node.api;
 
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.MemoryAccount;
 import java.time.Duration;
 
 /**
- * How large one piece of work may be in this process. Budgets bound how much is in progress, but each must let one piece
+ * How large one piece of work may be in this process. The account bounds how much is in progress, but it must let one piece
  * through, and a piece is held several times over on its way. From 512 MiB of heap on, none of these bounds binds.
  */
 public final class HeapLimits {
@@ -19,10 +20,15 @@ public final class HeapLimits {
     /** The leader of five holds an append about a dozen times: decoded, encoded, sealed, and twice for each follower. */
     private static final long LARGEST_REQUEST_BYTES = BYTES < 400 << 20 ? BYTES / 40 : Long.MAX_VALUE;
 
-    /** gRPC holds a message whole, and more than once, before we see any of it. The least leaves room for the largest append. */
+    /** A gRPC message is held whole before any of it is read. The least leaves room for the largest append. */
     public static final int LARGEST_MESSAGE_BYTES = Math.clamp(BYTES / 6, 10 << 20, Integer.MAX_VALUE);
 
     private HeapLimits() {}
+
+    /** No one token gets more than half of it. The overdraft has room for the largest message, and the largest request decoded. */
+    public static MemoryAccount newAccount() {
+        return new MemoryAccount(Math.min(BYTES / 3, 2L << 30), Math.max(BYTES / 4, 11 << 20));
+    }
 
     public static boolean hasRoomFor(long requestBytes) {
         return requestBytes <= LARGEST_REQUEST_BYTES;

@@ -10,6 +10,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.read.ReadIndex;
@@ -32,7 +33,7 @@ public final class Appends implements AutoCloseable {
     private final Readiness readiness;
     private final BooleanSupplier diskHasRoom;
     private final Workers workers;
-    private final Admission admission;
+
     private final TurnKeeper turns;
     private final CommitLoop commitLoop;
     private final Resolver resolver;
@@ -46,11 +47,12 @@ public final class Appends implements AutoCloseable {
             PeerNetwork network,
             LocalState state,
             ReadIndex readIndex,
-            Workers workers) {
+            Workers workers,
+            MemoryAccount memory) {
         this.readiness = state.readiness();
         this.diskHasRoom = state.log()::hasRoom;
         this.workers = workers;
-        this.admission = new Admission(tuning.admissionBytes());
+
         this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers, readIndex::announceQueued);
 
         Answers answers =
@@ -69,7 +71,7 @@ public final class Appends implements AutoCloseable {
                 state.indexed(), state.applied(), readIndex, workers.resolves(), workers.failures(), commitLoop);
 
         this.slowLane = new SlowLane(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
-        Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines());
+        Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines(), memory.newGroup(true));
         this.doorman = new Doorman(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
         forwarder.serve(PeerServices.RELAYED_APPEND, pending -> accept(pending, forwarder::forward));
@@ -138,15 +140,10 @@ public final class Appends implements AutoCloseable {
         return commitLoop.rounds();
     }
 
-    public long waitingBytes() {
-        return admission.heldBytes();
-    }
-
     private CompletableFuture<List<AppendResult>> accept(PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
         if (!readiness.isReady()) {
             pending.giveUp(readiness.refusal());
-        } else if (!admission.admit(pending)) {
-            pending.giveUp(Unavailable.overloaded());
+
         } else {
             workers.deadlines().watch(pending);
             if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);

@@ -5,10 +5,19 @@ import com.google.protobuf.Message;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerCallException;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Query;
 import io.kestrel.model.RuleChange;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
@@ -27,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Carries an append from a follower to the leader, or from a read replica to its parent. Calls that are ready together share a write. */
 final class Forwarder {
@@ -34,6 +44,10 @@ final class Forwarder {
     private static final byte GROUP = 0;
     private static final byte RULE_CHANGE = 1;
 
+    /** Clients of other nodes that meet in one share an allowance, which is harmless and keeps the table from growing. */
+    private static final int SHARES = 256;
+
+    private final List<MemoryAccount.Share> shares;
     private final Consensus consensus;
     private final PeerNetwork network;
     private final Deadlines deadlines;
@@ -41,7 +55,8 @@ final class Forwarder {
     /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
     private final long clientSalt = ThreadLocalRandom.current().nextLong();
 
-    Forwarder(Consensus consensus, PeerNetwork network, Deadlines deadlines) {
+    Forwarder(Consensus consensus, PeerNetwork network, Deadlines deadlines, MemoryAccount.Group forwarded) {
+        this.shares = Stream.generate(forwarded::newShare).limit(SHARES).toList();
         this.consensus = consensus;
         this.network = network;
         this.deadlines = deadlines;
@@ -76,20 +91,50 @@ final class Forwarder {
     void serve(int service, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
         network.serve(service, request -> {
             ByteBuffer in = ByteBuffer.wrap(request);
-            Caller caller = Caller.within(in.getLong(), Duration.ofNanos(in.getLong()));
+            long client = in.getLong();
+            Charge charge = shares.get(Math.floorMod(client, SHARES)).open();
+            Caller caller =
+                    Caller.within(client, Duration.ofNanos(in.getLong())).holding(charge);
             try {
                 PendingAppend pending = in.get() == GROUP
                         ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
                         : new PendingAppend(RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in)), caller);
-                CompletableFuture<List<AppendResult>> answered = HeapLimits.hasRoomFor(request.length - HEADER_BYTES)
-                        ? appendHere.apply(pending)
-                        : CompletableFuture.completedFuture(
-                                pending.group.answerAll(HeapLimits.tooSmall().asRefusal()));
-                return answered.thenApply(answers -> ToWire.groupResult(answers).toByteArray());
+                int bytes = request.length - HEADER_BYTES;
+                if (!HeapLimits.hasRoomFor(bytes)) pending.giveUp(HeapLimits.tooSmall());
+                else if (!charge.tryGrow(Charge.ofRequest(bytes, fieldsOf(pending.group))))
+                    pending.giveUp(Unavailable.overloaded());
+                CompletableFuture<List<AppendResult>> answered =
+                        pending.isAnswered() ? pending.answer : appendHere.apply(pending);
+                return answered.whenComplete((_, _) -> charge.release())
+                        .thenApply(answers -> ToWire.groupResult(answers).toByteArray());
             } catch (InvalidProtocolBufferException malformed) {
                 return CompletableFuture.failedFuture(malformed);
             }
         });
+    }
+
+    private static long fieldsOf(Group group) {
+        long fields = fieldsOf(group.shared());
+        for (Append member : group.members()) {
+            fields += 2 + fieldsOf(member.condition());
+            for (Limit limit : member.limits()) fields += fieldsOf(limit.taken()) + fieldsOf(limit.returned());
+            for (Event event : member.events())
+                fields += 3 + event.tags().size() + 2L * event.metadata().size();
+        }
+        return fields;
+    }
+
+    private static long fieldsOf(Condition condition) {
+        long fields = 0;
+        for (Clause clause : condition.clauses()) fields += fieldsOf(clause.query());
+        return fields;
+    }
+
+    private static long fieldsOf(Query query) {
+        long fields = 2;
+        for (Query.Item item : query.items())
+            fields += 1 + item.tags().size() + item.types().size();
+        return fields;
     }
 
     private static byte[] encode(PendingAppend pending, long client, long nanosLeft) {

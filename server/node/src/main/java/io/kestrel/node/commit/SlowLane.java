@@ -24,7 +24,7 @@ final class SlowLane {
     private final int roomBytes;
     private final Deadlines deadlines;
     private final Consumer<PendingAppend> onward;
-    /** By client, in the order of their turns. {@link Admission} bounds it. */
+    /** By client, in the order of their turns. The memory account bounds it. */
     private final LinkedHashMap<Long, ArrayDeque<PendingAppend>> waiting = new LinkedHashMap<>();
 
     private volatile boolean sawSmall;

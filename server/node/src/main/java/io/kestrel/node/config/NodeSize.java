@@ -41,7 +41,7 @@ public record NodeSize(
                 : LogOptions.defaults();
         CommitTuning commit = new CommitTuning(
                 WindowSize.of(Math.clamp(heapBytes >> 11, 1 << 14, 1 << 18)),
-                Math.min(heapBytes / 16, 48L * MIB),
+
                 // A batch is the least that can be sent to a follower.
                 Math.clamp(heapBytes >> 9, 64 << 10, 2 * MIB),
                 8,
@@ -94,7 +94,6 @@ public record NodeSize(
     public NodeSize withWindow(WindowSize window) {
         return withCommit(new CommitTuning(
                 window,
-                commit.admissionBytes(),
                 commit.batchBytes(),
                 commit.batchesInFlight(),
                 commit.batchInterval(),
@@ -104,21 +103,11 @@ public record NodeSize(
     /** With none, losers take no turns. */
     public NodeSize withHeldConflicts(int most) {
         return withCommit(new CommitTuning(
-                commit.window(),
-                commit.admissionBytes(),
-                commit.batchBytes(),
-                commit.batchesInFlight(),
-                commit.batchInterval(),
-                most));
+                commit.window(), commit.batchBytes(), commit.batchesInFlight(), commit.batchInterval(), most));
     }
 
     public NodeSize withBatching(int batchesInFlight, Duration interval) {
         return withCommit(new CommitTuning(
-                commit.window(),
-                commit.admissionBytes(),
-                commit.batchBytes(),
-                batchesInFlight,
-                interval,
-                commit.mostHeldConflicts()));
+                commit.window(), commit.batchBytes(), batchesInFlight, interval, commit.mostHeldConflicts()));
     }
 }

@@ -86,7 +86,7 @@ public final class Reads {
     public CompletableFuture<IndexView> reach(Consistency consistency, Caller caller) {
         if (!readiness.isReady()) return CompletableFuture.failedFuture(readiness.refusal());
         return switch (consistency) {
-            case Consistency.AtLeast(Position position) -> indexed.reach(position.value(), caller.deadlineNanos());
+            case Consistency.AtLeast(Position position) -> indexed.reach(position.value(), caller);
             case Consistency.Fresh() ->
                 readIndex
                         .get(caller)

@@ -3,6 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import java.util.ArrayList;
@@ -52,6 +53,17 @@ public final class IndexedLog {
         IndexView current = view;
         if (current == null) throw Unavailable.notReady();
         return current;
+    }
+
+    /** It also gives up once the caller has gone, since the position may never come and the deadline may be an hour away. */
+    public CompletableFuture<IndexView> reach(long position, Caller caller) {
+        CompletableFuture<IndexView> reached = reach(position, caller.deadlineNanos());
+        if (reached.isDone()) return reached;
+        deadlines.watch(_ -> {
+            if (caller.charge().isAbandoned()) reached.completeExceptionally(Unavailable.behind(position));
+            return reached.isDone();
+        });
+        return reached;
     }
 
     public CompletableFuture<IndexView> reach(long position, long deadlineNanos) {

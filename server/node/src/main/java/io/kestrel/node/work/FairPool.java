@@ -96,6 +96,8 @@ public final class FairPool implements AutoCloseable {
             // A client may hold only as much as is still free, so there is always room for one that holds little.
             if (closed || (client == null ? 0 : client.tasks.size()) >= mostQueued - queued) return false;
             if (client == null) client = clients.computeIfAbsent(task.caller().client(), Client::new);
+            // An append that times out is answered at once, but is held here until its turn.
+            task.caller().charge().retain();
             client.tasks.addLast(task);
             queued++;
             if (offerTurn(client)) wakeOne();
@@ -172,6 +174,7 @@ public final class FairPool implements AutoCloseable {
                 lock.unlock();
             }
             run(task);
+            task.caller().charge().release();
         }
     }
 
@@ -214,7 +217,8 @@ public final class FairPool implements AutoCloseable {
             task.result().complete(TimeLimit.until(endNanos, task.work()));
         } catch (OutOfTimeException tooLong) {
             if (!onTrial) task.result().completeExceptionally(failures.explain(tooLong));
-            else if (!enqueue(new Task<>(new Caller(LONG_WALKERS, caller.deadlineNanos()), task.work(), task.result())))
+            else if (!enqueue(new Task<>(
+                    new Caller(LONG_WALKERS, caller.deadlineNanos(), caller.charge()), task.work(), task.result())))
                 task.result().completeExceptionally(Unavailable.overloaded());
         } catch (RuntimeException failure) {
             task.result().completeExceptionally(failures.explain(failure));

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * The node's shared threads.
  *
  * @param reads apart from {@code resolves}, so that expensive queries cannot hold up commits
- * @param answers completes the futures of applied batches; {@code Admission} bounds its queue
+ * @param answers completes the futures of applied batches; the memory account bounds its queue
  */
 public record Workers(
         FairPool reads,

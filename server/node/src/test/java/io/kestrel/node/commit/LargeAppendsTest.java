@@ -58,17 +58,6 @@ class LargeAppendsTest {
         assertThat(onward).hasSize(3);
     }
 
-    @Test
-    void thoseOfManyClientsCannotTakeAllTheRoom() {
-        var admission = new Admission(4 * MIB);
-        assertThat(admission.admit(append(0, 8 * MIB)))
-                .as("more than all of it")
-                .isTrue();
-        for (int client = 1; client < 10; client++) admission.admit(append(client, MIB));
-
-        assertThat(admission.admit(append(10, 100))).isTrue();
-    }
-
     private PendingAppend passAfterASmallOne(PendingAppend large) {
         passASmallOne();
         lane.pass(large);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +39,18 @@ class FairPoolTest {
 
         assertThat(greedy.getLast()).isCompletedExceptionally();
         assertThat(pool.submit(client(2), () -> "answered")).succeedsWithin(Duration.ofSeconds(60));
+    }
+
+    @Test
+    void workInTheQueueStaysChargedAfterItsCallerHasBeenAnswered() {
+        var account = new MemoryAccount(1 << 20, 0);
+        Charge charge = account.newGroup(true).newShare().open();
+        charge.resize(1000);
+        var _ = pool.submit(client(1).holding(charge), diskAnswers::join);
+
+        charge.release();
+
+        assertThat(account.usedBytes()).isEqualTo(1000);
     }
 
     @Test

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * <p>As a handler it sees only the first bytes of a connection. After a freeze thousands of those are waiting, and even
  * decoding them would take seconds.
  */
-final class LoadShedder extends ChannelInboundHandlerAdapter {
+final class SocketQueueShedder extends ChannelInboundHandlerAdapter {
     private static final Duration LATE = Duration.ofMillis(250);
     private static final Duration NOT_WORTH_DECODING = Duration.ofSeconds(1);
     private static final int LATE_IN_A_ROW = 16;
@@ -47,7 +47,7 @@ final class LoadShedder extends ChannelInboundHandlerAdapter {
     private final AdmissionControl admission;
     private boolean refused;
 
-    LoadShedder(AdmissionControl admission) {
+    SocketQueueShedder(AdmissionControl admission) {
         this.admission = admission;
     }
 

@@ -1,0 +1,167 @@
+package io.kestrel.gateway.grpc;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
+import io.kestrel.gateway.access.Permit;
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.LoadShedder;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.protocol.direct.Encoded;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A call with one request, and one answer or a stream of them. It waits for its connection's turn like any other request. */
+final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Service.Out<A> {
+    /** @param onFailure for a method whose answer has room for a failure */
+    record Handler<Q extends Message, A>(
+            MethodDescriptor<Q, A> method,
+            Service.Streaming<Q, A> body,
+            @Nullable Function<RuntimeException, A> onFailure,
+            Function<RuntimeException, StatusRuntimeException> toStatus) {
+        Q prototype() {
+            return Objects.requireNonNull(
+                    ((MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller()).getMessagePrototype());
+        }
+    }
+
+    private final Handler<Q, A> handler;
+    private final GrpcStream stream;
+    private final Permit permit;
+    private final AdmissionControl admission;
+    private final @Nullable UUID pinned;
+    private final Duration timeout;
+    private @Nullable Call call;
+    private volatile Charge charge = Charge.NONE;
+    private boolean received;
+    private boolean opened;
+
+    OneRequest(
+            Handler<Q, A> handler, GrpcStream stream, Http2Headers headers, Permit permit, AdmissionControl admission) {
+        this.handler = handler;
+        this.stream = stream;
+        this.permit = permit;
+        this.admission = admission;
+        this.pinned = GrpcHeaders.pinnedHistory(headers);
+        this.timeout = GrpcHeaders.timeout(headers);
+    }
+
+    @Override
+    public void onMessage(byte[] bytes, Charge arrived) {
+        if (received) {
+            arrived.release();
+            return;
+        }
+        received = true;
+        charge = arrived;
+        Call started = new Call(admission, stream.client(), permit, timeout, stream::isReady, arrived);
+        call = started;
+        LoadShedder shedder = stream.lane().shedder();
+        long stamp = shedder.onArrival(System.nanoTime());
+        // The queue holds the request too, even if the client cancels it.
+        arrived.retain();
+        stream.lane().add(() -> {
+            if (!started.hasEnded()) begin(started, bytes, shedder.sheds(stamp));
+            arrived.release();
+            return false;
+        });
+    }
+
+    @Override
+    public MessageReader.Skipper onNoRoom(int length) {
+        if (received) return MessageReader.Skipper.IGNORE;
+        received = true;
+        // The sender of a large one is told by a status, which also makes it stop sending.
+        if (length > AdmissionControl.LARGE_REQUEST_BYTES) end(AdmissionControl.overloaded());
+        else fail(AdmissionControl.overloaded());
+        return MessageReader.Skipper.IGNORE;
+    }
+
+    @Override
+    public void onHalfClose() {
+        if (!received) fail(InvalidRequestException.malformed("request", "is missing; send one message"));
+    }
+
+    @Override
+    public void onSent() {
+        if (call != null && stream.isReady()) call.wake();
+    }
+
+    @Override
+    public void onEnd() {
+        if (call != null) call.end();
+    }
+
+    @Override
+    public void open() {
+        if (opened) return;
+        opened = true;
+        UUID history = admission.store().history();
+        stream.onLoop(() -> stream.sendHeaders(history));
+    }
+
+    @Override
+    public void accept(A answer) {
+        open();
+        Encoded message = Encoded.from(handler.method().streamResponse(answer));
+        // The pages of a stream have charges of their own.
+        if (handler.method().getType().serverSendsOneMessage()) charge.resize(charge.bytes() + message.length());
+        stream.send(message);
+    }
+
+    private void begin(Call started, byte[] bytes, boolean shed) {
+        try {
+            if (shed) {
+                admission.countShed();
+                throw Unavailable.overloaded();
+            }
+            started.admit();
+            started.start(() -> serve(started, bytes));
+        } catch (InvalidRequestException | UnavailableException e) {
+            fail(e);
+        }
+    }
+
+    private void serve(Call started, byte[] bytes) {
+        try {
+            started.requireHistory(pinned);
+            Q request = bytes.length > AdmissionControl.LARGE_REQUEST_BYTES
+                    ? admission.decodeLarge(() -> parse(bytes))
+                    : parse(bytes);
+            permit.audited(request::toString, () -> handler.body().answer(request, started, this));
+        } catch (RuntimeException e) {
+            fail(e);
+            return;
+        }
+        stream.onLoop(() -> stream.close(GrpcServer.OK));
+    }
+
+    private Q parse(byte[] bytes) {
+        return RequestParser.parse(handler.prototype(), bytes, 0, bytes.length, charge);
+    }
+
+    private void fail(RuntimeException failure) {
+        if (handler.onFailure() == null) {
+            end(failure);
+            return;
+        }
+        admission.countIfShed(failure);
+        accept(handler.onFailure().apply(failure));
+        stream.onLoop(() -> stream.close(GrpcServer.OK));
+    }
+
+    /** What the client has not taken is dropped, since a page that has been given up is no longer charged. */
+    private void end(RuntimeException failure) {
+        admission.countIfShed(failure);
+        StatusRuntimeException status = handler.toStatus().apply(failure);
+        stream.onLoop(() -> stream.abort(status));
+    }
+}

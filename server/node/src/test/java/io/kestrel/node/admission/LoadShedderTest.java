@@ -1,0 +1,80 @@
+package io.kestrel.node.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** On a clock of its own. The node can take ten requests a millisecond. */
+class LoadShedderTest {
+    private static final int CAPACITY = 10;
+
+    private record Waiting(long stamp, long arrivalMillis) {}
+
+    private final LoadShedder shedder = new LoadShedder();
+    private final Queue<Waiting> queue = new ArrayDeque<>();
+    private long nowMillis;
+    private int taken;
+    private int refused;
+    private long lastWaitMillis;
+
+    @Test
+    void aBurstIsServedWholeHoweverLongThatTakes() {
+        offer(5 * CAPACITY, 900);
+        offer(0, 4_000);
+
+        assertThat(refused).isZero();
+        assertThat(taken).isEqualTo(5 * CAPACITY * 900);
+    }
+
+    @Test
+    void anOverloadLosesOnlyItsExcessAndLeavesNoQueueBehind() {
+        offer(3 * CAPACITY, 5_000);
+        assertThat(taken).isEqualTo(CAPACITY * 5_000);
+        assertThat(lastWaitMillis).isLessThanOrEqualTo(100);
+
+        offer(CAPACITY / 2, 200);
+        assertThat(lastWaitMillis).isZero();
+        assertThat(taken + refused).isEqualTo(3 * CAPACITY * 5_000 + CAPACITY / 2 * 200);
+    }
+
+    @Test
+    void afterAnOverloadBurstsAreWelcomeAgain() {
+        offer(3 * CAPACITY, 3_000);
+        offer(1, 2_000);
+        refused = 0;
+
+        offer(2 * CAPACITY, 500);
+        offer(1, 1_000);
+
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void aPauseOfTheProcessShedsNothing() {
+        offer(2 * CAPACITY, 100);
+        nowMillis += 30_000;
+        offer(CAPACITY / 2, 1_000);
+
+        assertThat(refused).isZero();
+    }
+
+    private void offer(int perMilli, int millis) {
+        for (int milli = 0; milli < millis; milli++) {
+            nowMillis++;
+            for (int i = 0; i < perMilli; i++)
+                queue.add(new Waiting(shedder.onArrival(TimeUnit.MILLISECONDS.toNanos(nowMillis)), nowMillis));
+            for (int left = CAPACITY; left > 0 && queue.poll() instanceof Waiting oldest; ) {
+                if (shedder.sheds(oldest.stamp())) {
+                    refused++;
+                } else {
+                    taken++;
+                    left--;
+                    lastWaitMillis = nowMillis - oldest.arrivalMillis();
+                }
+            }
+        }
+    }
+}
