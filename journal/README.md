@@ -41,6 +41,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 ## Appends
 
 - [commit-path](commit-path.md): conditions are checked in a small window, and the index only follows
+- [limits-and-rules](limits-and-rules.md): balances checked at the commit, and why a Declined is written down
 - [hot-show](hot-show.md): 50,000 buyers on one tag, with turns, groups, a gate and waves
 - [turns](turns.md): how the losers on a hot tag take turns
 - [overload](overload.md): what happens when more is asked than can be done
