@@ -1,0 +1,120 @@
+package io.kestrel.node;
+
+import java.time.Duration;
+import io.kestrel.model.Append;
+import org.junit.jupiter.api.io.TempDir;
+import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Group;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.kestrel.consensus.peer.PeerOptions;
+import java.util.List;
+import java.util.TreeMap;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import io.kestrel.model.Member;
+import java.util.Map;
+import io.kestrel.model.Event;
+import io.kestrel.model.NodeStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static io.kestrel.node.ScriptedNode.await;
+
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.config.NodeSize;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.AfterEach;
+
+/** Three whole nodes with real consensus, of which the leader has something wrong with it. */
+class UnfitLeaderTest {
+    private final List<KestrelNode> nodes = new ArrayList<>();
+    private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    private final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+    private int sales;
+
+    @BeforeEach
+    void found(@TempDir Path folder) throws IOException {
+        Map<String, String> voters = new TreeMap<>();
+        for (String id : List.of("n1", "n2", "n3")) {
+            try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                voters.put(id, "127.0.0.1:" + free.getLocalPort());
+            }
+        }
+        voters.forEach((id, address) -> nodes.add(KestrelNode.start(NodeConfig.of(
+                        PeerOptions.of("test", new Member(id, address, "", "", true), address),
+                        ConsensusOptions.of(folder.resolve(id), voters))
+                .withSize(NodeSize.tiny())
+                .withClock(() -> Instant.now().plus(clockErrors.getOrDefault(id, Duration.ZERO)))
+                .withOnFatal(fatal::add))));
+        nodes.getFirst().administration().found().join();
+        await(() -> nodes.stream().allMatch(node -> node.store().status().ready()));
+        sellThrough(leader());
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(KestrelNode::close);
+        assertThat(fatal).isEmpty();
+    }
+
+    @Test
+    void aLeaderThatRebuildsItsIndexHandsOverToAFollowerThatDoesNot() {
+        KestrelNode leader = leader();
+        List<KestrelNode> followers = nodes.stream().filter(node -> !node.equals(leader)).toList();
+
+        for (KestrelNode node : List.of(followers.getFirst(), leader)) {
+            node.state().indexer().hold(true);
+            node.state().indexer().rebuild("a test says so");
+            await(() -> !node.store().status().ready());
+        }
+
+        sellThrough(followers.getLast());
+        assertThat(leader()).isSameAs(followers.getLast());
+    }
+
+    /** It stays ready, so only the result shows that something is wrong. */
+    @Test
+    void aLeaderWhoseIndexHasStoppedGivesWayOnceAppendsWait() {
+        KestrelNode stuck = leader();
+        stuck.state().indexer().hold(true);
+
+        KestrelNode follower = nodes.stream().filter(node -> !node.equals(stuck)).findFirst().orElseThrow();
+        for (int i = 0; i < 100; i++) sellThrough(follower);
+
+        assertThat(leader()).isNotSameAs(stuck);
+    }
+
+    @Test
+    void everyNodeWarnsOfTimestampsThatAreAheadOfItsClock() {
+        assertThat(nodes).allSatisfy(node -> assertThat(warnings(node)).isEqualTo("[]"));
+
+        List.of("n1", "n2", "n3").forEach(id -> clockErrors.put(id, Duration.ofHours(1)));
+        sellThrough(leader());
+        clockErrors.clear();
+
+        await(() -> nodes.stream().allMatch(node -> warnings(node).contains("ahead of this node's clock")));
+    }
+
+    private static String warnings(KestrelNode node) {
+        return String.valueOf(node.store().status().details().get("warnings"));
+    }
+
+    private KestrelNode leader() {
+        List<KestrelNode> found = new ArrayList<>();
+        await(() -> found.addAll(nodes.stream().filter(node -> node.store().status().role() == NodeStatus.Role.LEADER).toList()));
+        return found.getFirst();
+    }
+
+    private void sellThrough(KestrelNode node) {
+        String seat = "seat:" + ++sales;
+        Group sale = Group.of(Append.of(Event.of("Sold", seat)).withKey(seat));
+        await(() -> node.store().append(sale, Caller.within(1, Duration.ofSeconds(3))).join().getFirst() instanceof AppendResult.Committed);
+    }
+}
