@@ -69,3 +69,10 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - An append that timed out was no longer charged, though a queue still held it. `FairPoolTest.workInTheQueueStaysChargedAfterItsCallerHasBeenAnswered`
 - Compressed messages were inflated whole on the event loop, so a trickle of them starved its other connections. `ExchangeTest.compressedMessagesAreChargedAsInflatedAndKeepTheirOrder`
 - A query whose tags shared a `String.hashCode` cost seconds of processor time. `LayeringTest.namesThatClientsChooseStayOutOfTheImmutableSetsAndMaps`
+- A leader that was rebuilding its index refused every append and went on leading, for 29 s at 12 million events. Such a node could also be handed the lead, win it, or count as added. `UnfitLeaderTest`, `FitnessToLeadTest`, `PreVoteTest`
+- A leader whose large writes hung, as with a wrong MTU, kept its majority and committed nothing. It now watches its own progress. `FitnessToLeadTest.aLeaderWhoseLargeWritesHangGivesWayThoughItsHeartbeatsPass`
+- A leader that removed itself could be left with the only copy of that entry: it had the longest log and might not stand, so nobody was elected. It hands over first, and a node in that state may stand. `MembershipTest.aLeaderThatAloneHoldsTheEntryThatRemovesItStandsAgain`
+- Voters never compared their `--rollback-tolerance`. `MembershipTest.votersThatDifferInRollbackToleranceSaySoAndNoSuchNodeIsAdded`
+- A `member replace` that had finished failed when repeated. `MembershipTest.aDeadVoterIsReplacedAndTheNewOneCounts`, on real processes
+- After a leader's clock had run ahead, events were stamped ahead with no warning. `UnfitLeaderTest.everyNodeWarnsOfTimestampsThatAreAheadOfItsClock`
+- Four safety checks could be taken out with no test failing: votes held for the stricter quorum, one grant a term, the barrier on disk before confirmation, and no fresh read before a new leader has committed. `SafetyChecksTest`

@@ -1,36 +1,35 @@
 package io.kestrel.node;
 
-import java.time.Duration;
-import io.kestrel.model.Append;
-import org.junit.jupiter.api.io.TempDir;
-import io.kestrel.consensus.ConsensusOptions;
-import io.kestrel.model.AppendResult;
-import io.kestrel.model.Group;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.kestrel.consensus.peer.PeerOptions;
-import java.util.List;
-import java.util.TreeMap;
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import io.kestrel.model.Member;
-import java.util.Map;
-import io.kestrel.model.Event;
-import io.kestrel.model.NodeStatus;
+import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.kestrel.node.ScriptedNode.await;
-
+import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Three whole nodes with real consensus, of which the leader has something wrong with it. */
 class UnfitLeaderTest {
@@ -67,7 +66,8 @@ class UnfitLeaderTest {
     @Test
     void aLeaderThatRebuildsItsIndexHandsOverToAFollowerThatDoesNot() {
         KestrelNode leader = leader();
-        List<KestrelNode> followers = nodes.stream().filter(node -> !node.equals(leader)).toList();
+        List<KestrelNode> followers =
+                nodes.stream().filter(node -> !node.equals(leader)).toList();
 
         for (KestrelNode node : List.of(followers.getFirst(), leader)) {
             node.state().indexer().hold(true);
@@ -85,7 +85,8 @@ class UnfitLeaderTest {
         KestrelNode stuck = leader();
         stuck.state().indexer().hold(true);
 
-        KestrelNode follower = nodes.stream().filter(node -> !node.equals(stuck)).findFirst().orElseThrow();
+        KestrelNode follower =
+                nodes.stream().filter(node -> !node.equals(stuck)).findFirst().orElseThrow();
         for (int i = 0; i < 100; i++) sellThrough(follower);
 
         assertThat(leader()).isNotSameAs(stuck);
@@ -108,13 +109,19 @@ class UnfitLeaderTest {
 
     private KestrelNode leader() {
         List<KestrelNode> found = new ArrayList<>();
-        await(() -> found.addAll(nodes.stream().filter(node -> node.store().status().role() == NodeStatus.Role.LEADER).toList()));
+        await(() -> found.addAll(nodes.stream()
+                .filter(node -> node.store().status().role() == NodeStatus.Role.LEADER)
+                .toList()));
         return found.getFirst();
     }
 
     private void sellThrough(KestrelNode node) {
         String seat = "seat:" + ++sales;
         Group sale = Group.of(Append.of(Event.of("Sold", seat)).withKey(seat));
-        await(() -> node.store().append(sale, Caller.within(1, Duration.ofSeconds(3))).join().getFirst() instanceof AppendResult.Committed);
+        await(() -> node.store()
+                        .append(sale, Caller.within(1, Duration.ofSeconds(3)))
+                        .join()
+                        .getFirst()
+                instanceof AppendResult.Committed);
     }
 }
