@@ -13,11 +13,15 @@ record Census(Verdict verdict) {
             "reads: ",
             "subscriptions: events delivered");
 
-    void count(Fact fact) {
+    private static final List<String> MUST_OCCUR_WITH_LIMITS = List.of("answers: Declined", "rule changes: acknowledged");
+
+void count(Fact fact) {
         switch (fact) {
             case Fact.Request request -> count(request);
             case Fact.Reading reading -> verdict.tally("reads: " + name(reading.reach()), 1);
-            case Fact.LookUp _ -> verdict.tally("key look-ups", 1);
+            case Fact.Abandon abandon -> verdict.tally("abandon: " + name(abandon.answer()), 1);
+case Fact.RuleChange change -> verdict.tally("rule changes: " + (change.acknowledged() ? "acknowledged" : "Unknown"), 1);
+case Fact.LookUp _ -> verdict.tally("key look-ups", 1);
             case Fact.Unanswered _ -> verdict.tally("reads and look-ups that failed", 1);
             case Fact.Delivered delivered ->
                 verdict.tally(
@@ -28,11 +32,13 @@ record Census(Verdict verdict) {
         }
     }
 
-    void requireTeeth(boolean faultsKnown) {
-        for (String what : MUST_OCCUR) {
+    void requireTeeth(Fact.Began run) {
+List<String> due = new ArrayList<>(MUST_OCCUR);
+if (run.withLimits()) due.addAll(MUST_OCCUR_WITH_LIMITS);
+for (String what : due) {
             verdict.require(Promise.THE_RUN_HAD_TEETH, verdict.tallied(what) > 0, () -> "the run saw no " + what);
         }
-        if (!faultsKnown) return;
+        if (!run.faultsKnown()) return;
         // A fault may miss because another overlaps it: a dead node's disk cannot fill.
         long hit = verdict.tallied(HIT);
         long missed = verdict.tallied(MISSED);
@@ -44,6 +50,7 @@ record Census(Verdict verdict) {
         verdict.tally(request.members().size() > 1 ? "appends: groups" : "appends: alone", 1);
         for (Fact.Attempt attempt : request.attempts()) {
             verdict.tally("attempts: " + attempt.call().route(), 1);
+if (attempt.neverSent()) verdict.tally("attempts with a key never sent before", 1);
             attempt.answers().forEach(answer -> verdict.tally("answers: " + name(answer), 1));
         }
     }
@@ -53,7 +60,10 @@ record Census(Verdict verdict) {
             case Answer.Committed committed -> committed.duplicate() ? "duplicate" : "Committed";
             case Answer.BrokenGuard _ -> "Conflict on a clause";
             case Answer.FailedMember _ -> "Conflict on a member";
-            case Answer.Refused _ -> "Refused";
+            case Answer.Declined(_, boolean duplicate) when duplicate -> "Declined again";
+case Answer.Declined(Answer.Ground ground, _) -> ground.rule() != null ? "Declined by a rule" : ground.limit() != null ? "Declined by a limit" : "closed";
+case Answer.RuleError _ -> "Declined in UmaDB's protocol";
+case Answer.Refused _ -> "Refused";
             case Answer.Unknown _ -> "Unknown";
             case Answer.Invalid invalid -> "Invalid " + invalid.reason();
         };

@@ -44,7 +44,11 @@ final class FinalLog {
         return byDigest.get(digest);
     }
 
-    /** The positions in (after, through] that match, ascending. */
+    Set<String> tags() {
+return byTag.keySet();
+}
+
+/** The positions in (after, through] that match, ascending. */
     long[] matches(Filter filter, long after, long through) {
         List<Longs> terms = postings(filter);
         if (terms.size() == 1) return terms.getFirst().between(after, through).toArray();

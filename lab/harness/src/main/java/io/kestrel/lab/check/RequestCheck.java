@@ -29,10 +29,7 @@ final class RequestCheck {
         landed = request.members().stream()
                 .mapToLong(member -> log.positionOf(member.events()[0]))
                 .toArray();
-        firstSent = request.attempts().stream()
-                .mapToLong(attempt -> attempt.call().start())
-                .min()
-                .orElseThrow();
+        firstSent = request.firstSent();
     }
 
     void run() {
@@ -98,9 +95,8 @@ final class RequestCheck {
         boolean onlyRefused = answers.stream().allMatch(Answer.Refused.class::isInstance);
         if (onlyRefused)
             require(Promise.REFUSED_WAS_NOT_APPLIED, !landedHere(member), member, "was Refused every time");
-        else
-            require(
-                    Promise.EVERY_CALL_SETTLES,
+        else if (!request.members().get(member).key().isEmpty())
+ require( Promise.EVERY_CALL_SETTLES,
                     answers.stream().anyMatch(Answer::settles),
                     member,
                     "never got a final answer");
@@ -119,7 +115,8 @@ final class RequestCheck {
         Call call = attempt.call();
         long lateMillis = (call.end() - call.start()) / 1_000 - attempt.timeoutMillis() - DEADLINE_SLACK_MILLIS;
         // Our own client keeps its deadline whatever the nodes do. Over HTTP only the node can, and only while it runs.
-        if (lateMillis > 0 && call.route() == Call.Route.HTTP && (!faultsKnown || survey.nodeWasStoppedDuring(call)))
+        boolean overHttp = call.route() == Call.Route.HTTP || call.route() == Call.Route.DCB;
+if (lateMillis > 0 && overHttp && (!faultsKnown || survey.nodeWasStoppedDuring(call)))
             return;
         // A wait for a core is a clue and no excuse: the node's own threads may be what kept the cores busy.
         verdict.require(
@@ -153,7 +150,7 @@ final class RequestCheck {
                         landed[member] == 0 && isTrue(invalid, attempt, member),
                         member,
                         "is valid");
-            case Answer.Refused _, Answer.Unknown _ -> {}
+            case Answer.Declined _, Answer.RuleError _, Answer.Refused _, Answer.Unknown _ -> {}
         }
     }
 
@@ -226,7 +223,10 @@ final class RequestCheck {
                 long known = survey.knownBefore(attempt.call().start());
                 yield guardsOf(member).stream().anyMatch(guard -> guard.after() > known);
             }
-            case OTHER -> false;
+            case OTHER -> {
+Fact.Member sent = request.members().get(member);
+yield sent.caps().stream().anyMatch(cap -> cap.isMalformedFor(sent.labels()));
+}
         };
     }
 

@@ -13,7 +13,12 @@ final class Survey {
     private final Verdict verdict;
     private final Frontier acknowledged;
     private final Frontier known;
-    private final PositionTable firstOfKey;
+    /** By position: when the last was first sent of the appends up to there. */
+private final long[] lastSent;
+
+private final ClosedKeys closedKeys = new ClosedKeys();
+private final Queue<Fact.RuleChange> ruleChanges = new ConcurrentLinkedQueue<>();
+private final PositionTable firstOfKey;
     private final BitSet sent = new BitSet();
     private final BitSet midAppend = new BitSet();
     private final BitSet midGroup = new BitSet();
@@ -29,7 +34,9 @@ final class Survey {
         acknowledged = new Frontier(log.end());
         known = new Frontier(log.end());
         firstOfKey = new PositionTable((int) log.end());
-        history.forEachFact(this::take);
+        lastSent = new long[Math.toIntExact(log.end()) + 1];
+history.forEachFact(this::take);
+Arrays.parallelPrefix(lastSent, Math::max);
         acknowledged.seal();
         known.seal();
 
@@ -48,12 +55,36 @@ final class Survey {
         return known.before(time);
     }
 
-    /** 0 if the key was never committed. */
+    /** The furthest that the log can have reached at {@code time}, since the next append had not been sent yet. */
+long furthestAt(long time) {
+int low = 0;
+int high = lastSent.length - 1;
+while (low < high) {
+int middle = (low + high + 1) >>> 1;
+if (lastSent[middle] <= time) low = middle;
+else high = middle - 1;
+}
+return low;
+}
+
+ClosedKeys closedKeys() {
+return closedKeys;
+}
+
+Collection<Fact.RuleChange> ruleChanges() {
+return ruleChanges;
+}
+
+/** 0 if the key was never committed. */
     long firstPositionOf(String key) {
         return firstOfKey.get(Digests.of(key));
     }
 
-    long lastPositionOfAppendAt(long first) {
+    long firstPositionOfAppendAt(long position) {
+return midAppend.previousClearBit((int) position - 1) + 1L;
+}
+
+long lastPositionOfAppendAt(long first) {
         return midAppend.nextClearBit((int) first);
     }
 
@@ -91,12 +122,14 @@ final class Survey {
     }
 
     private void take(Fact fact) {
+closedKeys.take(fact);
         switch (fact) {
             case Fact.Request request -> take(request);
             case Fact.Reading reading ->
                 known.learn(reading.head(), reading.call().end());
             case Fact.LookUp lookUp -> known.learn(lookUp.head(), lookUp.call().end());
-            case Fact.Ready ready -> histories.add(ready.history());
+            case Fact.RuleChange change -> ruleChanges.add(change);
+case Fact.Ready ready -> histories.add(ready.history());
             case Fact.Started start -> starts.add(start);
             case Fact.Stopped stop -> stops.add(stop);
             case Fact.Starved starved -> starvations.add(starved);
@@ -109,7 +142,7 @@ final class Survey {
         long previousLast = 0;
         for (Fact.Member member : request.members()) {
             long first = member.committedEarlier() ? 0 : log.positionOf(member.events()[0]);
-            claim(member, first, previousLast);
+            claim(member, first, previousLast, request.firstSent());
             previousLast = first == 0 ? 0 : first + member.events().length - 1;
         }
         for (Fact.Attempt attempt : request.attempts()) {
@@ -121,12 +154,14 @@ final class Survey {
         }
     }
 
-    private synchronized void claim(Fact.Member member, long first, long previousMembersLast) {
+    private synchronized void claim(Fact.Member member, long first, long previousMembersLast, long sentAt) {
         for (long event : member.events()) sent.set((int) log.positionOf(event));
         if (first == 0) return;
+lastSent[(int) first] = sentAt;
         midAppend.set((int) first, (int) first + member.events().length - 1);
         if (previousMembersLast != 0) midGroup.set((int) previousMembersLast);
-        long other = firstOfKey.putIfAbsent(Digests.of(member.key()), first);
+        if (member.key().isEmpty()) return;
+long other = firstOfKey.putIfAbsent(Digests.of(member.key()), first);
         verdict.require(
                 Promise.ONCE,
                 other == 0,

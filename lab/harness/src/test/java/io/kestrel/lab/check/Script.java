@@ -36,8 +36,20 @@ final class Script {
 
     Fact.Member member(String key, int events, Guard... guards) {
         return new Fact.Member(
-                key, LongStream.generate(() -> ++lastDigest).limit(events).toArray(), List.of(guards), false);
-    }
+                key, LongStream.generate(() -> ++lastDigest).limit(events).toArray(), List.of(guards), List.of(), Collections.nCopies(events, new Labels("Sold", List.of("seat"))), false); }
+
+/** One more sale of the seat, under a limit. */
+Fact.Member capped(String key, long atMost, Guard... guards) {
+Fact.Member plain = member(key, 1, guards);
+var cap = new Cap(SEAT, Filter.EVERYTHING, atMost);
+return new Fact.Member(key, plain.events(), plain.guards(), List.of(cap), plain.labels(), false);
+}
+
+CapRule setRule(long atMost) {
+var rule = new CapRule("few", "se", true, Set.of("Sold"), Set.of(), atMost);
+add(new Fact.RuleChange(call(), rule.name(), rule, true));
+return rule;
+}
 
     /** Puts the member's events in the log, and returns the answer that says so. */
     Answer.Committed commit(Fact.Member member) {
@@ -59,7 +71,7 @@ final class Script {
     }
 
     Fact.Attempt attempt(Answer... answers) {
-        return new Fact.Attempt(call(), 1_000, List.of(answers));
+        return new Fact.Attempt(call(), 1_000, List.of(answers), false);
     }
 
     void read(Fact.Reach reach, long head, long limit, boolean truncated, long... positions) {
@@ -88,7 +100,7 @@ final class Script {
 
     Verdict judge(Path folder) throws IOException {
         try (var history = new HistoryWriter(folder)) {
-            history.record(new Fact.Began(1, 0, true));
+            history.record(new Fact.Began(1, 0, true, false));
             log.forEach(history::record);
             facts.forEach(history::record);
             history.record(new Fact.Copy("n1", log.size(), Seen.of(log).digest()));
