@@ -1,5 +1,7 @@
 package io.kestrel.lab.check;
 
+import java.util.List;
+
 /** A limit. Its balance is the number of events that match {@code taken}, less those that match {@code returned}. */
 public record Cap(Filter taken, Filter returned, long atMost) {
     /** Whether an append that moves the balance from {@code balance} by {@code change} must be Declined. */

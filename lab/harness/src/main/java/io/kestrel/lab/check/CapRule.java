@@ -1,5 +1,8 @@
 package io.kestrel.lab.check;
 
+import java.util.List;
+import java.util.Set;
+
 /** A rule: a {@link Cap} for one tag, or with {@code prefix} for each tag that begins with it. */
 public record CapRule(String name, String tag, boolean prefix, Set<String> taken, Set<String> returned, long atMost) {
     boolean covers(String other) {

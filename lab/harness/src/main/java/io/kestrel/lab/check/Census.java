@@ -1,5 +1,7 @@
 package io.kestrel.lab.check;
 
+import java.util.ArrayList;
+
 import java.util.List;
 
 /** Counts what a history holds, and fails a run that was too tame to prove anything. */

@@ -1,5 +1,15 @@
 package io.kestrel.lab.check;
 
+import java.util.function.BiPredicate;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
 /** Every key that some answer showed to be closed, with all those answers. Any thread may add to it. */
 final class ClosedKeys {
     /** @param first the answer claims to be the one that closed the key */

@@ -1,5 +1,11 @@
 package io.kestrel.lab.check;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+
 /** Judges what limits, rules and closed keys did to requests. {@link RuleHistory} holds the log itself to the rules. */
 record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verdict) {
     void judge(Fact.Request request) {
@@ -50,7 +56,7 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
         switch (answer) {
             case Answer.Declined(Answer.Ground ground, boolean duplicate) -> {
                 checkNotInLog(judged);
-                if (!duplicate) {
+                if (!duplicate || attempt.neverSent()) {
                     require(Promise.DECLINED_IS_TRUE, isTrue(ground, judged, call.start(), call.end()), judged, () -> "was not so at any moment of its call");
                 }
             }

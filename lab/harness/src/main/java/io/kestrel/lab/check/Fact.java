@@ -1,5 +1,7 @@
 package io.kestrel.lab.check;
 
+import org.jspecify.annotations.Nullable;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -64,8 +66,13 @@ record Attempt(Call call, long timeoutMillis, List<Answer> answers, boolean neve
 /** One attempt to close a key. */
 record Abandon(Call call, String key, Answer answer) implements Fact {}
 
-/** One attempt to set a rule, or with null to remove it. One that was refused is left out; any other may take effect at any time. */
-record RuleChange(Call call, String name, @Nullable CapRule rule, boolean acknowledged) implements Fact {}
+/**
+     * Sets a rule, or with null removes it. Unless it was acknowledged, it may take effect at any later time.
+     *
+     * @param call from its first attempt to its acknowledgement. No later copy of it may have any effect.
+     * @param holdsAfter the position that the acknowledgement named, if it named one
+     */
+record RuleChange(Call call, String name, @Nullable CapRule rule, boolean acknowledged, @Nullable Long holdsAfter) implements Fact {}
 
 /** A fresh list of the rules. */
 record RuleList(Call call, List<CapRule> rules) implements Fact {}

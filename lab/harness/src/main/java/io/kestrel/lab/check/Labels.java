@@ -1,5 +1,7 @@
 package io.kestrel.lab.check;
 
+import java.util.List;
+
 /** What a query sees of an event. */
 public record Labels(String type, List<String> tags) {
     boolean match(Filter filter) {

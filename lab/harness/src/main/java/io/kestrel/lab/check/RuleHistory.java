@@ -1,9 +1,22 @@
 package io.kestrel.lab.check;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+
 /**
  * Which rules can have been in force when. A change takes no position, so its place in the log is known only roughly: it
- * follows whatever was known to be committed before it was sent, and precedes whatever was sent after its acknowledgement.
- * Near a change, an answer is right if it is right for either side of it.
+ * follows whatever was known to be committed before it was sent, and precedes whatever was sent after its acknowledgement,
+ * or lies after the position that this names. Near a change, an answer is right if it is right for either side of it.
  */
 final class RuleHistory {
     /** Until another acknowledged change began after this one had ended, this one may be in force. */
@@ -69,13 +82,15 @@ final class RuleHistory {
     }
 
     private Version version(@Nullable CapRule rule, long start, long end, List<Fact.RuleChange> changes) {
-        long replacedBy = changes.stream()
-                .filter(later -> later.acknowledged() && later.call().start() > end)
-                .mapToLong(later -> later.call().end())
-                .min()
-                .orElse(Long.MAX_VALUE);
-        return new Version(rule, start, replacedBy, survey.knownBefore(start), survey.furthestAt(replacedBy));
-    }
+long untilTime = Long.MAX_VALUE;
+long untilPosition = Long.MAX_VALUE;
+for (Fact.RuleChange later : changes) {
+if (!later.acknowledged() || later.call().start() <= end) continue;
+untilTime = Math.min(untilTime, later.call().end());
+if (later.holdsAfter() instanceof Long position) untilPosition = Math.min(untilPosition, position);
+}
+return new Version(rule, start, untilTime, survey.knownBefore(start), Math.min(untilPosition, survey.furthestAt(untilTime)));
+}
 
     private boolean allows(CapRule rule, long first, Set<String> tags) {
         long last = survey.lastPositionOfAppendAt(first);

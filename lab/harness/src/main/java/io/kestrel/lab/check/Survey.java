@@ -1,5 +1,8 @@
 package io.kestrel.lab.check;
 
+import java.util.Arrays;
+import java.util.Collection;
+
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Queue;

@@ -137,7 +137,7 @@ public final class Torture {
         if (!answered)
             throw new ClusterException("The cluster answers no fresh read. Is it founded, with a majority up?");
         long earlierEvents = Objects.requireNonNull(head.get()).value();
-        history.record(new Fact.Began(round.seed(), earlierEvents, faultsKnown));
+        history.record(new Fact.Began(round.seed(), earlierEvents, faultsKnown, workload.hasLimits()));
         workload.start(round.rate(), earlierEvents);
     }
 

@@ -64,8 +64,8 @@ s.add(new Fact.Request(List.of(), List.of(s.capped("new", 2)), List.of(new Fact.
 s.add(new Fact.LookUp(s.call(), FRESH, "new", 2, 0, 0, null));
 // A change with no answer may take effect at any time, or never.
 CapRule rule = new CapRule("few", "seat", false, Set.of("Sold"), Set.of(), 1);
-s.add(new Fact.RuleChange(s.call(), "few", rule, false));
-s.add(new Fact.RuleChange(s.call(), "few", null, true));
+s.add(new Fact.RuleChange(s.call(), "few", rule, false, null));
+s.add(new Fact.RuleChange(s.call(), "few", null, true, null));
 commit(s, s.member("before", 1));
 s.request(s.member("after", 1), byRule(3, 1, 3));
 s.request(s.member("", 1), new Answer.RuleError("the rule few says no"));
@@ -236,13 +236,19 @@ new Lie(Promise.WITHIN_RULES, "a rule that applies late", s -> {
 s.setRule(2);
 commit(s, s.member("k", 1));
 }),
+new Lie(Promise.WITHIN_RULES, "a rule that applies later than it says", s -> {
+long start = s.now();
+commit(s, s.member("k", 1));
+var rule = new CapRule("few", "seat", false, Set.of("Sold"), Set.of(), 2);
+s.add(new Fact.RuleChange(new Call("n1", Call.Route.DIRECT, start, s.now()), "few", rule, true, 2L));
+}),
 new Lie(Promise.WITHIN_RULES, "several units counted as one", s -> {
 s.setRule(3);
 commit(s, s.member("k", 2));
 }),
 new Lie(Promise.DECLINED_IS_TRUE, "a rule that outlives its removal", s -> {
 s.setRule(2);
-s.add(new Fact.RuleChange(s.call(), "few", null, true));
+s.add(new Fact.RuleChange(s.call(), "few", null, true, null));
 s.request(s.member("k", 1), byRule(2, 2, 2));
 }),
 new Lie(Promise.DECLINED_IS_TRUE, "the rule before the limit", s -> {

@@ -1,5 +1,11 @@
 package io.kestrel.lab.check;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The contract's limits, rules and closed keys in a few lines, with the mistakes that a real store could make in them. */
 final class ModelStore {
     enum Mistake {

@@ -1,5 +1,19 @@
 package io.kestrel.lab.check;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+
 /** Random traffic on a model of the store. The checker must pass the sound one, and name each mistake. */
 class ModelStoreTest {
     private static final Set<String> TAKEN = Set.of("Held");
@@ -51,7 +65,7 @@ class ModelStoreTest {
     private void changeTheRule(ModelStore store) {
         CapRule rule = random.nextInt(4) == 0 ? null : new CapRule("few", "lot:", true, TAKEN, RETURNED, random.nextInt(6));
         store.setRule(rule);
-        script.add(new Fact.RuleChange(script.call(), "few", rule, true));
+        script.add(new Fact.RuleChange(script.call(), "few", rule, true, null));
     }
 
     private Fact.Member anOldAppend() {

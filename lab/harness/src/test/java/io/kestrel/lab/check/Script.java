@@ -1,5 +1,8 @@
 package io.kestrel.lab.check;
 
+import java.util.Collections;
+import java.util.Set;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +50,7 @@ return new Fact.Member(key, plain.events(), plain.guards(), List.of(cap), plain.
 
 CapRule setRule(long atMost) {
 var rule = new CapRule("few", "se", true, Set.of("Sold"), Set.of(), atMost);
-add(new Fact.RuleChange(call(), rule.name(), rule, true));
+add(new Fact.RuleChange(call(), rule.name(), rule, true, null));
 return rule;
 }
 

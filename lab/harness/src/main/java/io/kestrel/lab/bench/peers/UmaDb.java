@@ -1,12 +1,15 @@
 package io.kestrel.lab.bench.peers;
 
+import io.kestrel.sequencer.turns.Attempt;
+import io.kestrel.client.decision.Fact;
+
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Meter;
-import io.kestrel.lab.bench.peers.wire.DCBGrpc;
-import io.kestrel.lab.bench.peers.wire.UmaWire.*;
+import io.kestrel.lab.umadb.DCBGrpc;
+import io.kestrel.lab.umadb.UmaWire.*;
 import io.kestrel.lab.bench.spread.Peer;
 import io.kestrel.lab.bench.spread.Purchase;
 import io.kestrel.lab.bench.spread.Shop;

@@ -1,5 +1,10 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.Answer;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.RuleChange;
+
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
@@ -146,11 +151,42 @@ final class Calls {
                     key,
                     result.head().value(),
                     found == null ? 0 : found.first().value(),
-                    found == null ? 0 : found.last().value()));
+                    found == null ? 0 : found.last().value(),
+result.declined() == null ? null : Facts.ground(result.declined())));
         });
     }
 
-    void askForStatus(DirectDoor door) {
+    /** One attempt, through any door. */
+void abandon(String key, Dice dice) {
+Door door = doors.any(dice);
+long start = history.now();
+Answer answer = Facts.answer(door.abandon(key, timeout(dice)));
+history.record(new Fact.Abandon(new Call(door.node(), door.route(), start, history.now()), key, answer));
+}
+
+/** One call that leaves the key to the node, as a client of another store would. Nobody can settle it. */
+void sendWithoutKey(List<Event> events, Dice dice) {
+KeylessDoor door = doors.anyKeyless(dice);
+long start = history.now();
+Answer answer = door.append().apply(events);
+var attempt = new Fact.Attempt(new Call(door.node(), door.route(), start, history.now()), KeylessDoor.TIMEOUT.toMillis(), List.of(answer), true);
+Fact.Member member = Facts.member(Append.of(events).withKey(""), attempt.answers(), false);
+history.record(new Fact.Request(List.of(), List.of(member), List.of(attempt)));
+if (answer instanceof Answer.Committed committed) saw(Position.of(committed.last()));
+}
+
+/** One attempt. Empty unless it was acknowledged, with the position after which the change holds. */
+Optional<Position> attempt(RuleChange change, Dice dice) {
+RuleDoor door = doors.anyForRules(dice);
+return ask(door.node(), door.route(), () -> door.change(change, timeout(dice)), (_, _) -> {});
+}
+
+void listRules(Dice dice) {
+RuleDoor door = doors.anyForRules(dice);
+ask(door.node(), door.route(), () -> door.rules(TIMEOUT), (call, rules) -> history.record(new Fact.RuleList(call, rules.stream().map(Facts::rule).toList())));
+}
+
+void askForStatus(DirectDoor door) {
         ask(door, () -> door.handle().status(TIMEOUT).join(), (call, status) -> {
             if (status.ready())
                 history.record(new Fact.Ready(call, status.head().value(), String.valueOf(status.history())));
@@ -170,6 +206,10 @@ final class Calls {
     }
 
     private <T> Optional<T> ask(Door door, Supplier<T> question, BiConsumer<Call, T> recorder) {
+return ask(door.node(), door.route(), question, recorder);
+}
+
+private <T> Optional<T> ask(String node, Call.Route route, Supplier<T> question, BiConsumer<Call, T> recorder) {
         long start = history.now();
         T answer;
         try {
@@ -177,18 +217,18 @@ final class Calls {
         } catch (CompletionException | UnavailableException | InvalidRequestException | UncheckedIOException e) {
             Throwable cause = Causes.unwrap(e);
             history.record(
-                    new Fact.Unanswered(new Call(door.node(), door.route(), start, history.now()), cause.toString()));
+                    new Fact.Unanswered(new Call(node, route, start, history.now()), cause.toString()));
             if (cause instanceof InvalidRequestException) {
-                history.observe(Promise.INVALID_IS_TRUE, false, door.node() + " called a read invalid: " + cause);
+                history.observe(Promise.INVALID_IS_TRUE, false, node + " called a question invalid: " + cause);
             }
             return Optional.empty();
         }
-        recorder.accept(new Call(door.node(), door.route(), start, history.now()), answer);
+        recorder.accept(new Call(node, route, start, history.now()), answer);
         return Optional.of(answer);
     }
 
     /** A few deadlines are so short that they pass while the append is on its way. */
-    private static Duration timeout(Dice dice) {
+    static Duration timeout(Dice dice) {
         return dice.percent(5) ? Duration.ofMillis(dice.between(1, 20)) : TIMEOUT;
     }
 

@@ -31,7 +31,11 @@ record ClientDoor(KestrelClient client) implements Door {
     }
 
     @Override
-    public ReadResult read(Read read, Duration timeout) {
+public AppendResult abandon(String key, Duration timeout) {
+return client.withTimeout(timeout).abandon(key);
+}
+
+@Override public ReadResult read(Read read, Duration timeout) {
         return client.withTimeout(timeout).read(read);
     }
 

@@ -26,7 +26,11 @@ record DirectDoor(String node, NodeHandle handle) implements Door {
     }
 
     @Override
-    public ReadResult read(Read read, Duration timeout) {
+public AppendResult abandon(String key, Duration timeout) {
+return handle.abandon(key, timeout).join();
+}
+
+@Override public ReadResult read(Read read, Duration timeout) {
         return handle.read(read, timeout).join();
     }
 

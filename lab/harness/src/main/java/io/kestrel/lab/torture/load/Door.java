@@ -26,7 +26,9 @@ interface Door {
         return this::append;
     }
 
-    ReadResult read(Read read, Duration timeout);
+    AppendResult abandon(String key, Duration timeout);
+
+ReadResult read(Read read, Duration timeout);
 
     KeyLookup lookUp(String key, Consistency consistency, Duration timeout);
 

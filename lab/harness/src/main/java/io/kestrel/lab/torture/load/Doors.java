@@ -18,7 +18,9 @@ final class Doors implements AutoCloseable {
     private final Keyring keys;
     private final ClientRuntime runtime;
     private final Map<String, List<DirectDoor>> direct = new ConcurrentHashMap<>();
-    private final List<ClientDoor> clients = new ArrayList<>();
+    private final Map<String, Target> targets = new ConcurrentHashMap<>();
+private final Map<String, UnaryDoor> unary = new ConcurrentHashMap<>();
+private final List<ClientDoor> clients = new ArrayList<>();
     private volatile List<HttpDoor> http = List.of();
 
     Doors(List<Target> targets, Keyring keys, int threads) {
@@ -34,6 +36,7 @@ final class Doors implements AutoCloseable {
     }
 
     synchronized void add(Target target) {
+targets.put(target.id(), target);
         direct.put(
                 target.id(),
                 Stream.generate(() -> new DirectDoor(target.id(), NodeHandle.open(runtime, target.grpc(), keys.grpc())))
@@ -76,8 +79,25 @@ final class Doors implements AutoCloseable {
         return dice.percent(10) ? anyDirect(dice) : anyClient(dice);
     }
 
-    @Override
-    public void close() {
+    RuleDoor anyForRules(Dice dice) {
+return dice.percent(60) ? anyUnary(dice) : dice.oneOf(http);
+}
+
+KeylessDoor anyKeyless(Dice dice) {
+return switch (dice.below(4)) {
+case 0 -> anyUnary(dice).keyless();
+case 1 -> anyUnary(dice).asUmaDb();
+case 2 -> dice.oneOf(http).keyless();
+default -> dice.oneOf(http).asDcbSuite();
+};
+}
+
+private UnaryDoor anyUnary(Dice dice) {
+return unary.computeIfAbsent(dice.oneOf(http).node(), node -> new UnaryDoor(Objects.requireNonNull(targets.get(node)), keys));
+}
+
+@Override public void close() {
+unary.values().forEach(UnaryDoor::close);
         clients.forEach(door -> door.client().close());
         direct.values().forEach(doors -> doors.forEach(door -> door.handle().close()));
         http.forEach(HttpDoor::closeIdleConnections);

@@ -1,5 +1,7 @@
 package io.kestrel.lab.torture.load;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import io.kestrel.lab.check.Answer;
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     private final Group group;
     private final int committedEarlier;
+private final AtomicBoolean markNextAttempt = new AtomicBoolean();
     private final List<Fact.Attempt> attempts = new CopyOnWriteArrayList<>();
     private volatile @Nullable AppendResult outcome;
 
@@ -30,7 +33,14 @@ final class Exchange {
         this.committedEarlier = committedEarlier;
     }
 
-    Group group() {
+    /** Its first attempt says that the key was never sent before. That must be the only one until it has ended. */
+static Exchange neverSent(Append append) {
+var exchange = new Exchange(append);
+exchange.markNextAttempt.set(true);
+return exchange;
+}
+
+Group group() {
         return group;
     }
 
@@ -42,11 +52,13 @@ final class Exchange {
 
     List<AppendResult> attempt(Door door, Duration timeout, HistoryWriter history) {
         var append = door.prepareToAppend();
-        long start = history.now();
-        List<AppendResult> results = append.apply(group, timeout);
+        boolean marked = markNextAttempt.getAndSet(false);
+Group sent = marked ? Group.of(group.members().getFirst().withNeverSent(true)) : group;
+long start = history.now();
+List<AppendResult> results = append.apply(sent, timeout);
         var call = new Call(door.node(), door.route(), start, history.now());
         List<Answer> answers = results.stream().map(Facts::answer).toList();
-        attempts.add(new Fact.Attempt(call, timeout.toMillis(), answers));
+        attempts.add(new Fact.Attempt(call, timeout.toMillis(), answers, marked));
         if (answers.getFirst().settles()) outcome = results.getFirst();
         return results;
     }
@@ -65,7 +77,7 @@ final class Exchange {
 
     Fact.Request toFact() {
         List<Fact.Member> members = IntStream.range(0, group.members().size())
-                .mapToObj(member -> Facts.member(group.members().get(member), member == committedEarlier))
+                .mapToObj(member -> Facts.member(group.members().get(member), attempts.stream().map(attempt -> attempt.answers().get(member)).toList(), member == committedEarlier))
                 .toList();
         return new Fact.Request(Facts.guards(group.shared()), members, List.copyOf(attempts));
     }

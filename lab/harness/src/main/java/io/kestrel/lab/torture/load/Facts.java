@@ -1,5 +1,11 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.Cap;
+import io.kestrel.lab.check.CapRule;
+import io.kestrel.lab.check.Labels;
+import io.kestrel.model.Rule;
+import java.util.Set;
+
 import io.kestrel.lab.check.Answer;
 import io.kestrel.lab.check.Digests;
 import io.kestrel.lab.check.Fact;
@@ -34,9 +40,17 @@ final class Facts {
                 .toList();
     }
 
-    static Fact.Member member(Append append, boolean committedEarlier) {
+    static CapRule rule(Rule rule) {
+return new CapRule(rule.name(), rule.tag(), rule.isPrefix(), Set.copyOf(rule.taken()), Set.copyOf(rule.returned()), rule.atMost());
+}
+
+/** @param answers all that it got. The checker finds a committed event's labels in the log, and a conflict needs none. */
+static Fact.Member member(Append append, List<Answer> answers, boolean committedEarlier) {
         long[] events = append.events().stream().mapToLong(Facts::digest).toArray();
-        return new Fact.Member(append.key(), events, guards(append.condition()), committedEarlier);
+        List<Cap> caps = append.limits().stream().map(limit -> new Cap(filter(limit.taken()), filter(limit.returned()), limit.atMost())).toList();
+boolean plain = caps.isEmpty() && answers.stream().allMatch(answer -> answer instanceof Answer.Committed || answer instanceof Answer.BrokenGuard || answer instanceof Answer.Refused);
+List<Labels> labels = plain ? List.of() : append.events().stream().map(event -> new Labels(event.type(), event.tags())).toList();
+return new Fact.Member(append.key(), events, guards(append.condition()), caps, labels, committedEarlier);
     }
 
     static Fact.Logged logged(StoredEvent stored) {
@@ -74,14 +88,23 @@ final class Facts {
                 new Answer.Committed(done.first().value(), done.last().value(), done.duplicate());
             case AppendResult.Conflict conflict -> conflict(conflict);
             case AppendResult.Refused refused -> new Answer.Refused(refused.reason());
-            case AppendResult.Declined declined -> throw new IllegalStateException(declined.explanation());
+            case AppendResult.Declined declined -> new Answer.Declined(ground(declined), declined.duplicate());
             case AppendResult.Unknown unknown -> new Answer.Unknown(unknown.reason());
             case AppendResult.Invalid invalid ->
                 new Answer.Invalid(reason(invalid.kind()), invalid.field() + ": " + invalid.message());
         };
     }
 
-    private static Answer conflict(AppendResult.Conflict conflict) {
+    static Answer.Ground ground(AppendResult.Declined declined) {
+long position = declined.position().value();
+return switch (declined.reason()) {
+case AppendResult.BrokenLimit(int limit, String tag, long balance, long atMost) -> new Answer.Ground(limit, null, tag, balance, atMost, position);
+case AppendResult.BrokenRule(String rule, String tag, long balance, long atMost) -> new Answer.Ground(null, rule, tag, balance, atMost, position);
+case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
+};
+}
+
+private static Answer conflict(AppendResult.Conflict conflict) {
         AppendResult.Missed missed = conflict.missed();
         return switch (conflict.cause()) {
             case AppendResult.FailedMember(int member) -> new Answer.FailedMember(member);

@@ -1,5 +1,10 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.Answer;
+import java.util.Map;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.http.HttpBodies;
@@ -29,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /** One attempt on one node over HTTP. It waits well past the deadline, so that it is the node that must keep it. */
-final class HttpDoor implements Door {
+final class HttpDoor implements Door, RuleDoor {
     private static final Duration OVERTIME = Duration.ofSeconds(6);
 
     private final String node;
@@ -81,12 +86,71 @@ final class HttpDoor implements Door {
                     .valueStream()
                     .map(HttpBodies::toAppendResult)
                     .toList();
-        } catch (ConnectException neverSent) {
-            return group.answerAll(new AppendResult.Refused(neverSent.toString(), Duration.ZERO));
-        } catch (IOException e) {
-            return group.answerAll(new AppendResult.Unknown(e.toString()));
-        }
-    }
+        } catch (IOException e) { return group.answerAll(toResult(e)); } }
+
+@Override
+public AppendResult abandon(String key, Duration timeout) {
+try {
+return HttpBodies.toAppendResult(post(awaitTurn(), "abandon", Map.of("key", key), timeout));
+} catch (IOException e) {
+return toResult(e);
+}
+}
+
+KeylessDoor keyless() {
+return keyless(Call.Route.HTTP, "/v1/append", (answer, _) -> Facts.answer(HttpBodies.toAppendResult(answer)));
+}
+
+KeylessDoor asDcbSuite() {
+return keyless(Call.Route.DCB, "/dcb/append", HttpDoor::toDcbAnswer);
+}
+
+private KeylessDoor keyless(Call.Route route, String path, BiFunction<JsonNode, Integer, Answer> toAnswer) {
+Source source = awaitTurn();
+return new KeylessDoor(node, route, events -> {
+try {
+byte[] body = HttpBodies.JSON.writeValueAsBytes(HttpBodies.events(events));
+return toAnswer.apply(send(source, "POST", path, body, KeylessDoor.TIMEOUT), events.size());
+} catch (IOException e) {
+return Facts.answer(toResult(e));
+}
+});
+}
+
+@Override
+public Position change(RuleChange change, Duration timeout) {
+String target = target("rules/" + change.name(), "", timeout);
+String key = "Idempotency-Key: " + change.key() + "\r\n";
+try {
+Rule rule = change.rule();
+byte[] body = rule == null ? new byte[0] : HttpBodies.JSON.writeValueAsBytes(HttpBodies.rule(rule));
+return HttpBodies.position(requireSuccess(send(awaitTurn(), rule == null ? "DELETE" : "PUT", target, key, body, timeout)), "position");
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
+
+@Override
+public List<Rule> rules(Duration timeout) {
+try {
+return requireSuccess(send(awaitTurn(), "GET", target("rules", "", timeout), new byte[0], timeout)).get("rules").valueStream().map(HttpBodies::toRule).toList();
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
+
+/** For an append with no condition, so the checker finds a failed one false. */
+private static Answer toDcbAnswer(JsonNode answer, int events) {
+if (answer.has("error")) return Facts.answer(HttpBodies.toAppendResult(answer));
+if (answer.required("appendConditionFailed").asBoolean()) return new Answer.BrokenGuard(0, 0, null);
+long last = HttpBodies.position(answer, "position").value();
+return new Answer.Committed(last - events + 1, last, false);
+}
+
+private static AppendResult toResult(IOException failure) {
+boolean neverSent = failure instanceof ConnectException;
+return neverSent ? new AppendResult.Refused(failure.toString(), Duration.ZERO) : new AppendResult.Unknown(failure.toString());
+}
 
     @Override
     public ReadResult read(Read read, Duration timeout) {
@@ -106,7 +170,8 @@ final class HttpDoor implements Door {
                     send(awaitTurn(), "GET", target("lookup", parameters, timeout), new byte[0], timeout));
             return new KeyLookup(
                     HttpBodies.position(answer, "head"),
-                    answer.get("committed").asBoolean() ? HttpBodies.toCommitted(answer) : null);
+                    answer.get("committed").asBoolean() ? HttpBodies.toCommitted(answer) : null,
+answer.has("declined") ? HttpBodies.toDeclined(answer.get("declined")) : null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -137,10 +202,14 @@ final class HttpDoor implements Door {
 
     private JsonNode send(Source source, String method, String target, byte[] body, Duration timeout)
             throws IOException {
-        Duration patience = timeout.plus(OVERTIME);
+return send(source, method, target, "", body, timeout);
+}
+
+private JsonNode send(Source source, String method, String target, String headers, byte[] body, Duration timeout) throws IOException {
+Duration patience = timeout.plus(OVERTIME);
         HttpLine line = source.line(patience);
         try {
-            JsonNode answer = HttpBodies.JSON.readTree(line.ask(method, target, body, patience));
+            JsonNode answer = HttpBodies.JSON.readTree(line.ask(method, target, headers, body, patience));
             if (line.isLastAnswer()) line.close();
             else idle.push(line);
             return answer;
