@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench;
 
+import io.kestrel.tickets.Checks;
+import java.util.Locale;
+
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
@@ -63,7 +66,11 @@ public final class Figures {
                 .figure("maxMs", waits.percentileMs(100));
     }
 
-    public static void noteFailures(Report report, Meter meter) {
+    public static String name(Checks checks) {
+return checks.name().toLowerCase(Locale.ROOT);
+}
+
+public static void noteFailures(Report report, Meter meter) {
         meter.failures()
                 .forEach((reason, calls) -> report.note(
                         Numbers.format((double) calls) + " calls had no answer, warm-up included: " + reason));

@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench;
 
+import io.kestrel.model.Rule;
+
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
@@ -44,6 +46,7 @@ public final class TestBed implements AutoCloseable {
     private final Ledger ledger;
     private @Nullable Run owner;
     private boolean continuesPast;
+private List<Rule> rulesSet = List.of();
 
     private TestBed(
             @Nullable LocalCluster cluster,
@@ -163,7 +166,13 @@ public final class TestBed implements AutoCloseable {
         return credentials;
     }
 
-    /** Of any one node. */
+    /** On a cluster that outlives the run, {@link #close} removes them again. */
+public void setRules(Rules rules) {
+rules.setIn(observer.admin());
+rulesSet = rules.forTheStore();
+}
+
+/** Of any one node. */
     public NodeStatus status() {
         return observer.status();
     }
@@ -182,7 +191,8 @@ public final class TestBed implements AutoCloseable {
     @Override
     public void close() {
         timeline.close();
-        observer.close();
+if (cluster == null) rulesSet.forEach(rule -> observer.admin().removeRule(rule.name()));
+observer.close();
         runtime.close();
         if (owner == null || cluster == null) return;
         for (LocalNode node : cluster.nodes()) {

@@ -1,6 +1,6 @@
 package io.kestrel.lab.http;
 
-import io.kestrel.client.decision.Limit;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Rule;
 
 import com.fasterxml.jackson.core.JsonFactory;

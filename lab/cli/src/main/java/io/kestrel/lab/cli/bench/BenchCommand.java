@@ -48,8 +48,7 @@ import picocli.CommandLine.Option;
           kestrel bench onsale --connect 10.0.0.1:50051""")
 public final class BenchCommand {
     @Command(description = "The main job: 120,000 appends a second from 400 servers, while a hot show opens.")
-    int onsale(
-            @Mixin BenchRunner runner,
+    int onsale( @Mixin BenchRunner runner, @Mixin RulesOption rules,
             @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
             @Option(
                             names = "--data-bytes",
@@ -57,7 +56,7 @@ public final class BenchCommand {
                             defaultValue = "300",
                             description = "The mean size of an event's data. Default: ${DEFAULT-VALUE}.")
                     int dataBytes) {
-        return runner.run(new OnSaleScenario(!noFloor, dataBytes));
+        return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks()));
     }
 
     @Command(description = "The same bytes a second through bare replication.")
@@ -93,8 +92,7 @@ public final class BenchCommand {
     }
 
     @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")
-    int storm(
-            @Mixin BenchRunner runner,
+    int storm( @Mixin BenchRunner runner, @Mixin RulesOption rules,
             @Option(
                             names = "--returns",
                             paramLabel = "N",
@@ -102,7 +100,7 @@ public final class BenchCommand {
                             description = "So many uses come back each second, for 6 s.")
                     int returns) {
         if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
-        return runner.run(new StormScenario(Manner.LIMIT, returns));
+        return runner.run(new StormScenario(rules.inStore ? Manner.RULES : Manner.LIMIT, returns));
     }
 
     @Command(name = "storm-plain", description = "The same crowd with plain DCB conditions only.")
@@ -134,8 +132,7 @@ public final class BenchCommand {
     }
 
     @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")
-    int failover(
-            @Mixin BenchRunner runner,
+    int failover( @Mixin BenchRunner runner, @Mixin RulesOption rules,
             @Option(
                             names = "--faults",
                             split = ",",
@@ -150,7 +147,7 @@ public final class BenchCommand {
                             description = "How often each. Default: 5.")
                     int times) {
         if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
-        return runner.run(new FailoverScenario(faults, times));
+        return runner.run(new FailoverScenario(faults, times, rules.checks()));
     }
 
     @Command(description = "The on-sale on logs of 1, 10 and 100 million events, with cold caches.")

@@ -53,7 +53,14 @@ class BenchCommandTest {
     }
 
     @Test
-    void spreadTriesTheRateItIsGiven() throws IOException {
+void theStoresRulesAloneKeepTheOnSaleRight() throws IOException {
+JsonNode result = bench("onsale --rules --no-floor --nodes 1 --scale 0.002 --warm-up 1 --seconds 4");
+
+assertThat(result.get("checks").asText()).isEqualTo("rules");
+assertThat(result.get("hotSold").asInt()).isEqualTo(20);
+}
+
+@Test void spreadTriesTheRateItIsGiven() throws IOException {
         JsonNode result = bench("spread --scale 0.002 --nodes 1 --rate 200 --warm-up 1 --seconds 1");
 
         assertThat(result.has("p99Ms") && result.has("peers")).isTrue();
@@ -109,7 +116,7 @@ class BenchCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"storm", "storm-plain", "storm-plain --naive"})
+    @ValueSource(strings = {"storm", "storm --rules", "storm-plain", "storm-plain --naive"})
     void aStormSellsExactlyTheCodesUses(String scenario) throws IOException {
         JsonNode result = bench(scenario + " --scale 0.002 --nodes 1 --warm-up 1");
 

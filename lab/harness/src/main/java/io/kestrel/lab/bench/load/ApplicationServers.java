@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.tickets.Checks;
+
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
@@ -32,8 +34,8 @@ public final class ApplicationServers implements AutoCloseable {
     private final ThreadLocal<List<Till>> nearby = ThreadLocal.withInitial(() -> tills);
 
     /** Returns once each has had an answer from the cluster. */
-    public ApplicationServers(TestBed bed, int count, Rules rules, Meter meter) {
-        this(Stream.generate(() -> bed.newClient(DEADLINE)).limit(count).toList(), rules, meter, bed.ledger());
+    public ApplicationServers(TestBed bed, int count, Rules rules, Checks checks, Meter meter) {
+        this(Stream.generate(() -> bed.newClient(DEADLINE)).limit(count).toList(), rules, checks, meter, bed.ledger());
         bed.timeline()
                 .rate(
                         Timeline.Chart.RATE,
@@ -43,10 +45,10 @@ public final class ApplicationServers implements AutoCloseable {
                                 .sum());
     }
 
-    ApplicationServers(List<KestrelClient> own, Rules rules, Meter meter, Ledger ledger) {
+    ApplicationServers(List<KestrelClient> own, Rules rules, Checks checks, Meter meter, Ledger ledger) {
         for (KestrelClient client : own) {
             clients.add(client);
-            tills.add(new Till(new BoxOffice(client.async(), rules), rules, meter, ledger));
+            tills.add(new Till(new BoxOffice(client.async(), rules, checks), rules, meter, ledger));
             tillsByLoop
                     .computeIfAbsent(client.async().executor(), _ -> new ArrayList<>())
                     .add(tills.getLast());

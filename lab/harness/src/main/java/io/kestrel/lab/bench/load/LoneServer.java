@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.tickets.Checks;
+
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.lab.bench.audit.Ledger;
@@ -54,7 +56,7 @@ public final class LoneServer implements AutoCloseable {
         this.number = number;
         ledger = new Ledger(start);
         catalogue = new Catalogue(plan, Long.toString(start.value(), Character.MAX_RADIX) + ".");
-        server = new ApplicationServers(List.of(client), plan.rules(), meter, ledger);
+        server = new ApplicationServers(List.of(client), plan.rules(), Checks.CONDITIONS, meter, ledger);
         String tag = number % SERVERS_PER_READER == 0
                 ? null
                 : TicketEvents.showTag(catalogue.show(number).id());

@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.tickets.Checks;
+
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -47,15 +49,16 @@ public final class OnSale implements AutoCloseable {
     private final long startNanos;
     private int hotShows;
 
-    private OnSale(TestBed bed, OnSalePlan plan, Rules rules) {
+    private OnSale(TestBed bed, OnSalePlan plan, Checks checks) {
         this.bed = bed;
         this.plan = plan;
-        this.rules = rules;
+        rules = plan.rules();
+if (checks == Checks.RULES) bed.setRules(rules);
         random = new SplittableRandom(plan.seed());
         catalogue = new Catalogue(plan, bed.idPrefix());
         int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS) + plan.crowd() + 10_000;
         meter = new Meter(bed.timeline(), bed.processes(), mostInFlight);
-        servers = new ApplicationServers(bed, plan.servers(), rules, meter);
+        servers = new ApplicationServers(bed, plan.servers(), rules, checks, meter);
         subscribers = new Subscribers(plan, catalogue, servers.clients(), meter, bed);
         var payloads = new Payloads(plan.seed(), plan.dataBytes());
         for (ScheduledExecutorService loop : servers.loops()) {
@@ -66,11 +69,10 @@ public final class OnSale implements AutoCloseable {
 
     /** Returns with the load running. */
     public static OnSale start(TestBed bed, OnSalePlan plan) {
-        return start(bed, plan, plan.rules());
+        return start(bed, plan, Checks.CONDITIONS);
     }
 
-    public static OnSale start(TestBed bed, OnSalePlan plan, Rules rules) {
-        var sale = new OnSale(bed, plan, rules);
+    public static OnSale start(TestBed bed, OnSalePlan plan, Checks checks) { var sale = new OnSale(bed, plan, checks);
         for (Shoppers share : sale.shoppers) share.start(nanos -> sale.rateAt(nanos) / sale.shoppers.size());
         return sale;
     }

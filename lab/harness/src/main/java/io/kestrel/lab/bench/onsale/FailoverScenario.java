@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.onsale;
 
+import io.kestrel.tickets.Checks;
+
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -33,8 +35,10 @@ public final class FailoverScenario implements Scenario {
 
     private final List<Fault> faults;
     private final int times;
+private final Checks checks;
 
-    public FailoverScenario(List<Fault> faults, int times) {
+    public FailoverScenario(List<Fault> faults, int times, Checks checks) {
+this.checks = checks;
         this.faults = List.copyOf(faults);
         this.times = times;
     }
@@ -63,7 +67,7 @@ public final class FailoverScenario implements Scenario {
                             fault.label(),
                             fault == Fault.PARTITION ? switchboard::wire : spec -> spec,
                             switchboard::clientAddress);
-                    OnSale sale = OnSale.start(bed, plan)) {
+                    OnSale sale = OnSale.start(bed, plan, checks)) {
                 var drill = new Drill(fault, bed, switchboard, sale, plan.rate() * Mix.EVENTS_PER_APPEND);
                 phases.put(fault, drill.run(rounds));
                 elections += drill.electionsWithoutFault();
@@ -76,7 +80,7 @@ public final class FailoverScenario implements Scenario {
                     .toList();
             run.say("The longest gap in each round of " + fault.label() + " (ms): " + Numbers.describe(gaps));
         }
-        report(run.report(), phases, elections);
+        report(run.report().figure("checks", Figures.name(checks)), phases, elections);
     }
 
     private static void report(Report report, Map<Fault, List<Phase>> phases, long elections) {

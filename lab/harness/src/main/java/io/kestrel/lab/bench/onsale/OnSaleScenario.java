@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.onsale;
 
+import io.kestrel.tickets.Checks;
+
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -37,9 +39,11 @@ public final class OnSaleScenario implements Scenario {
 
     private final boolean withFloor;
     private final int dataBytes;
+private final Checks checks;
 
     /** Without the floor, waits have no targets. That saves time when one version is compared with another. */
-    public OnSaleScenario(boolean withFloor, int dataBytes) {
+    public OnSaleScenario(boolean withFloor, int dataBytes, Checks checks) {
+this.checks = checks;
         this.dataBytes = dataBytes;
 
         this.withFloor = withFloor;
@@ -58,7 +62,7 @@ public final class OnSaleScenario implements Scenario {
         run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
         double floorMs = withFloor ? floorMs(run, plan, length) : Double.NaN;
         try (TestBed bed = TestBed.open(run, "the on-sale");
-                OnSale sale = OnSale.start(bed, plan)) {
+                OnSale sale = OnSale.start(bed, plan, checks)) {
             sale.warmUp();
             long termBefore = bed.status().term();
             Phase phase = sale.measureWithHotShow(length);
@@ -72,7 +76,7 @@ public final class OnSaleScenario implements Scenario {
             setTargets(run, plan, phase, groups, floorMs);
             if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), 1.5));
             run.report()
-                    .figure("leader", leader)
+                    .figure("checks", Figures.name(checks)).figure("leader", leader)
                     .figure("leaderRssMiB", leaderMiB)
                     .figure("elections", status.term() - termBefore)
                     .target(Target.atMost("the leader's memory (MiB)", leaderMiB, LEADER_MIB));
@@ -129,7 +133,7 @@ public final class OnSaleScenario implements Scenario {
         Report report = run.report()
                 .target(Target.atLeast("committed appends a second", phase.committedPerSecond(), plan.rate()))
                 .target(Target.atMost("calls with no answer", (double) phase.unanswered(), 0));
-        boolean byRules = false;
+        boolean byRules = checks == Checks.RULES;
         boolean twiceThePeak =
                 plan.rate() >= 2 * OnSalePlan.FULL_RATE * run.options().scale();
         if (twiceThePeak) {

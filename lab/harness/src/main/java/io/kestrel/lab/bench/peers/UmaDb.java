@@ -1,7 +1,6 @@
 package io.kestrel.lab.bench.peers;
 
 import io.kestrel.sequencer.turns.Attempt;
-import io.kestrel.client.decision.Fact;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;

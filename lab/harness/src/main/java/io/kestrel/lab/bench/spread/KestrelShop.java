@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.spread;
 
+import io.kestrel.tickets.Checks;
+
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.tickets.Rules;
@@ -19,7 +21,7 @@ final class KestrelShop extends TestBedShop {
 
     KestrelShop(TestBed bed, int serverCount) {
         super(bed);
-        servers = new ApplicationServers(bed, serverCount, Rules.STANDARD, meter());
+        servers = new ApplicationServers(bed, serverCount, Rules.STANDARD, Checks.CONDITIONS, meter());
         prefix = bed.idPrefix();
     }
 

@@ -80,7 +80,7 @@ final class Crowd {
             long acknowledgedBefore = ledger.highestAcknowledged();
             var outcome = manner == Manner.NAIVE
                     ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
-                    : new BoxOffice(server, rules, manner == Manner.LIMIT ? Checks.CONDITIONS : Checks.PLAIN_CONDITIONS)
+                    : new BoxOffice(server, rules, manner.checks)
                             .sell(order);
             outcome.whenComplete((answer, failure) -> {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);

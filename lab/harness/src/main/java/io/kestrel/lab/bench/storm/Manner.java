@@ -1,11 +1,25 @@
 package io.kestrel.lab.bench.storm;
 
+import io.kestrel.tickets.Checks;
+
 /** How a crowd goes about buying. */
 public enum Manner {
+    /** With a bare append, which the store's rules judge. */
+    RULES(Checks.RULES),
     /** Through {@code decide}, with the code as a limit. */
-    LIMIT,
+    LIMIT(Checks.CONDITIONS),
     /** Through {@code decide}, with plain conditions only. */
-    PLAIN,
+    PLAIN(Checks.PLAIN_CONDITIONS),
     /** Each buyer alone, with plain conditions, retrying at once. */
-    NAIVE
+    NAIVE(Checks.PLAIN_CONDITIONS);
+
+    final Checks checks;
+
+    Manner(Checks checks) {
+        this.checks = checks;
+    }
+
+    boolean isPlain() {
+        return checks == Checks.PLAIN_CONDITIONS;
+    }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.storm;
 
+import io.kestrel.tickets.Checks;
+
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
@@ -42,7 +44,7 @@ public final class StormScenario implements Scenario {
 
     @Override
     public String name() {
-        return manner == Manner.LIMIT ? "storm" : "storm-plain";
+        return manner.isPlain() ? "storm-plain" : "storm";
     }
 
     @Override
@@ -56,7 +58,7 @@ public final class StormScenario implements Scenario {
         run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), CALM.plus(patience)), plan.dataBytes());
 
         try (TestBed bed = TestBed.open(run, "the storm");
-                OnSale sale = OnSale.start(bed, plan)) {
+                OnSale sale = OnSale.start(bed, plan, manner == Manner.RULES ? Checks.RULES : Checks.CONDITIONS)) {
             List<KestrelClient> servers = sale.servers().clients();
             var payloads = new Payloads(plan.seed() + 1, plan.dataBytes());
             var random = new SplittableRandom(plan.seed());
@@ -103,7 +105,7 @@ public final class StormScenario implements Scenario {
         report.figure("committedPerSecond", committedPerSecond)
                 .figure("coresPer100k", Figures.coresPer100k(during.cores(), committedPerSecond))
                 .figure("allAnsweredSeconds", tally.allAnsweredSeconds())
-                .figure("sold", tally.sold())
+                .figure("checks", Figures.name(manner.checks)).figure("sold", tally.sold())
                 .figure("attemptsPerSale", tally.attemptsPerSale())
                 .figure("conflicts", tally.conflicts())
                 .figure("servedInOrder", tally.servedInOrder())
@@ -122,7 +124,7 @@ public final class StormScenario implements Scenario {
                     .target(Target.atLeast(
                             "share of pairs served in the order of arrival", tally.servedInOrder(), 0.8));
         } else {
-            boolean limit = manner == Manner.LIMIT;
+            boolean limit = !manner.isPlain();
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses()))
                     .target(Target.atMost(
                             "seconds until all were answered", tally.allAnsweredSeconds(), limit ? 0.25 : 5))

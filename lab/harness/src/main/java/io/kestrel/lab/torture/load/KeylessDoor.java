@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Answer;
 import java.time.Duration;
 import io.kestrel.model.Event;

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import io.kestrel.model.Group;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.model.Keys;
-import io.kestrel.client.decision.Limit;
+import io.kestrel.model.Limit;
 import java.util.List;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;

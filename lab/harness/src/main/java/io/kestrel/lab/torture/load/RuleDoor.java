@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.Call;
 import java.time.Duration;
 import java.util.List;
 import io.kestrel.model.Position;

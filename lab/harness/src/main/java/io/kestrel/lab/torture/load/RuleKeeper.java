@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.Call;
 import io.kestrel.client.Admin;
 import java.util.ArrayList;
 import java.util.function.BooleanSupplier;
