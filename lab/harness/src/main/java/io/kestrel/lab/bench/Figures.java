@@ -1,14 +1,13 @@
 package io.kestrel.lab.bench;
 
-import io.kestrel.tickets.Checks;
-import java.util.Locale;
-
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
+import io.kestrel.tickets.Checks;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 
 /** The figures that the scenarios share, under the same names in each. */
@@ -67,10 +66,10 @@ public final class Figures {
     }
 
     public static String name(Checks checks) {
-return checks.name().toLowerCase(Locale.ROOT);
-}
+        return checks.name().toLowerCase(Locale.ROOT);
+    }
 
-public static void noteFailures(Report report, Meter meter) {
+    public static void noteFailures(Report report, Meter meter) {
         meter.failures()
                 .forEach((reason, calls) -> report.note(
                         Numbers.format((double) calls) + " calls had no answer, warm-up included: " + reason));

@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench;
 
-import io.kestrel.model.Rule;
-
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
@@ -21,6 +19,7 @@ import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Rule;
 import io.kestrel.tickets.Rules;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,7 +45,7 @@ public final class TestBed implements AutoCloseable {
     private final Ledger ledger;
     private @Nullable Run owner;
     private boolean continuesPast;
-private List<Rule> rulesSet = List.of();
+    private List<Rule> rulesSet = List.of();
 
     private TestBed(
             @Nullable LocalCluster cluster,
@@ -167,12 +166,12 @@ private List<Rule> rulesSet = List.of();
     }
 
     /** On a cluster that outlives the run, {@link #close} removes them again. */
-public void setRules(Rules rules) {
-rules.setIn(observer.admin());
-rulesSet = rules.forTheStore();
-}
+    public void setRules(Rules rules) {
+        rules.setIn(observer.admin());
+        rulesSet = rules.forTheStore();
+    }
 
-/** Of any one node. */
+    /** Of any one node. */
     public NodeStatus status() {
         return observer.status();
     }
@@ -191,8 +190,8 @@ rulesSet = rules.forTheStore();
     @Override
     public void close() {
         timeline.close();
-if (cluster == null) rulesSet.forEach(rule -> observer.admin().removeRule(rule.name()));
-observer.close();
+        if (cluster == null) rulesSet.forEach(rule -> observer.admin().removeRule(rule.name()));
+        observer.close();
         runtime.close();
         if (owner == null || cluster == null) return;
         for (LocalNode node : cluster.nodes()) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Answer.BrokenGuard.class),
     @JsonSubTypes.Type(Answer.FailedMember.class),
     @JsonSubTypes.Type(Answer.Declined.class),
-@JsonSubTypes.Type(Answer.RuleError.class),
-@JsonSubTypes.Type(Answer.Refused.class),
+    @JsonSubTypes.Type(Answer.RuleError.class),
+    @JsonSubTypes.Type(Answer.Refused.class),
     @JsonSubTypes.Type(Answer.Unknown.class),
     @JsonSubTypes.Type(Answer.Invalid.class)
 })
@@ -27,25 +27,31 @@ public sealed interface Answer {
 
     record Declined(Ground ground, boolean duplicate) implements Answer {}
 
-/** Declined as another store's protocol says it: an error whose text names the rule. */
-record RuleError(String message) implements Answer {}
+    /** Declined as another store's protocol says it: an error whose text names the rule. */
+    record RuleError(String message) implements Answer {}
 
-record Refused(String reason) implements Answer {}
+    record Refused(String reason) implements Answer {}
 
     record Unknown(String reason) implements Answer {}
 
     record Invalid(Reason reason, String message) implements Answer {}
 
     /**
- * Why a key was closed: by the append's limit with this number, by a rule on a tag, or with neither by {@code abandon}.
- *
- * @param balance as of {@code position}, without the append
- */
-record Ground(@Nullable Integer limit, @Nullable String rule, @Nullable String tag, long balance, long atMost, long position) {
-    public static final Ground ABANDONED = new Ground(null, null, null, 0, 0, 0);
-}
+     * Why a key was closed: by the append's limit with this number, by a rule on a tag, or with neither by {@code abandon}.
+     *
+     * @param balance as of {@code position}, without the append
+     */
+    record Ground(
+            @Nullable Integer limit,
+            @Nullable String rule,
+            @Nullable String tag,
+            long balance,
+            long atMost,
+            long position) {
+        public static final Ground ABANDONED = new Ground(null, null, null, 0, 0, 0);
+    }
 
-record Missed(Seen events, long head, boolean truncated) {}
+    record Missed(Seen events, long head, boolean truncated) {}
 
     enum Reason {
         KEY_REUSED,

@@ -15,8 +15,9 @@ public record Call(String node, Route route, long start, long end) {
         HTTP,
         /** The full client, which picks nodes and retries by itself. */
         CLIENT,
-/** One call to one node in UmaDB's protocol. */
-UMADB,
-/** One call to one node's routes for the DCB test suite. */
-DCB }
+        /** One call to one node in UmaDB's protocol. */
+        UMADB,
+        /** One call to one node's routes for the DCB test suite. */
+        DCB
+    }
 }

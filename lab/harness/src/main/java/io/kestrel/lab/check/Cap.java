@@ -18,7 +18,8 @@ public record Cap(Filter taken, Filter returned, long atMost) {
     }
 
     long changeBy(List<Labels> events) {
-        return events.stream().filter(event -> event.match(taken)).count() - events.stream().filter(this::returns).count();
+        return events.stream().filter(event -> event.match(taken)).count()
+                - events.stream().filter(this::returns).count();
     }
 
     boolean isMalformedFor(List<Labels> events) {

@@ -14,6 +14,9 @@ public record CapRule(String name, String tag, boolean prefix, Set<String> taken
     }
 
     private static Filter filter(Set<String> types, String tag) {
-        return new Filter(types.isEmpty() ? List.of() : List.of(new Filter.Term(types.stream().sorted().toList(), List.of(tag))));
+        return new Filter(
+                types.isEmpty()
+                        ? List.of()
+                        : List.of(new Filter.Term(types.stream().sorted().toList(), List.of(tag))));
     }
 }

@@ -37,16 +37,16 @@ public final class Checker {
         verdict.tally("events in the log", log.end());
         var survey = new Survey(history, log, run, verdict);
         var reads = new ReadCheck(log, survey, verdict);
-var rules = new RuleHistory(log, survey);
-var declines = new DeclineCheck(log, survey, rules, verdict);
+        var rules = new RuleHistory(log, survey);
+        var declines = new DeclineCheck(log, survey, rules, verdict);
         history.forEachFact(fact -> {
             switch (fact) {
                 case Fact.Request request -> {
-new RequestCheck(request, log, survey, run.faultsKnown(), verdict).run();
-declines.judge(request);
-}
-case Fact.Abandon abandon -> declines.judge(abandon);
-case Fact.RuleList list -> rules.judge(list, verdict);
+                    new RequestCheck(request, log, survey, run.faultsKnown(), verdict).run();
+                    declines.judge(request);
+                }
+                case Fact.Abandon abandon -> declines.judge(abandon);
+                case Fact.RuleList list -> rules.judge(list, verdict);
                 case Fact.Reading reading -> reads.judge(reading);
                 case Fact.LookUp lookUp -> reads.judge(lookUp);
                 case Fact.Delivered delivered -> reads.judge(delivered);
@@ -59,9 +59,9 @@ case Fact.RuleList list -> rules.judge(list, verdict);
                 default -> {}
             }
         });
-rules.judgeLog(verdict);
-survey.closedKeys().judge(survey, verdict);
-return verdict;
+        rules.judgeLog(verdict);
+        survey.closedKeys().judge(survey, verdict);
+        return verdict;
     }
 
     private void takeWithoutLog(Fact fact) {

@@ -1,14 +1,14 @@
 package io.kestrel.lab.check;
 
-import java.util.function.BiPredicate;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
 
 /** Every key that some answer showed to be closed, with all those answers. Any thread may add to it. */
 final class ClosedKeys {
@@ -23,12 +23,16 @@ final class ClosedKeys {
             case Fact.Request request -> {
                 for (Fact.Attempt attempt : request.attempts()) {
                     for (int member = 0; member < attempt.answers().size() && !attempt.neverSent(); member++)
-                        take(request.members().get(member).key(), attempt.call(), attempt.answers().get(member));
+                        take(
+                                request.members().get(member).key(),
+                                attempt.call(),
+                                attempt.answers().get(member));
                 }
             }
             case Fact.Abandon abandon -> take(abandon.key(), abandon.call(), abandon.answer());
             case Fact.LookUp lookUp -> {
-                if (lookUp.closed() != null) take(lookUp.key(), lookUp.call(), new Answer.Declined(lookUp.closed(), true));
+                if (lookUp.closed() != null)
+                    take(lookUp.key(), lookUp.call(), new Answer.Declined(lookUp.closed(), true));
             }
             default -> {}
         }
@@ -46,7 +50,8 @@ final class ClosedKeys {
     void explain(String key, long sentAt, BiPredicate<Answer.Ground, Long> couldCause) {
         sightingsOf(key).stream()
                 .min(Comparator.comparingLong(sighting -> sighting.call().end()))
-                .filter(seen -> sentAt <= seen.call().end() && couldCause.test(seen.ground(), seen.call().end()))
+                .filter(seen -> sentAt <= seen.call().end()
+                        && couldCause.test(seen.ground(), seen.call().end()))
                 .ifPresent(_ -> explained.add(key));
     }
 
@@ -56,9 +61,18 @@ final class ClosedKeys {
             long committedAt = survey.firstPositionOf(key);
             boolean oneGround = seen.stream().map(Sighting::ground).distinct().count() == 1;
             boolean closedOnce = seen.stream().filter(Sighting::first).count() <= 1;
-            verdict.require(Promise.DECLINED_IS_FINAL, committedAt == 0, () -> describe(key, "was closed, yet committed at " + committedAt));
-            verdict.require(Promise.DECLINED_IS_FINAL, oneGround && closedOnce, () -> describe(key, "was closed more than once"));
-            verdict.require(Promise.DECLINED_IS_TRUE, explained.contains(key), () -> describe(key, "was closed on a ground that none of its calls gave"));
+            verdict.require(
+                    Promise.DECLINED_IS_FINAL,
+                    committedAt == 0,
+                    () -> describe(key, "was closed, yet committed at " + committedAt));
+            verdict.require(
+                    Promise.DECLINED_IS_FINAL,
+                    oneGround && closedOnce,
+                    () -> describe(key, "was closed more than once"));
+            verdict.require(
+                    Promise.DECLINED_IS_TRUE,
+                    explained.contains(key),
+                    () -> describe(key, "was closed on a ground that none of its calls gave"));
         });
     }
 

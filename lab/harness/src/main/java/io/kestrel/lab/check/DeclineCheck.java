@@ -2,9 +2,9 @@ package io.kestrel.lab.check;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.function.Supplier;
 
 /** Judges what limits, rules and closed keys did to requests. {@link RuleHistory} holds the log itself to the rules. */
 record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verdict) {
@@ -20,14 +20,20 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
         Answer answer = abandon.answer();
         long first = survey.firstPositionOf(abandon.key());
         boolean right = switch (answer) {
-            case Answer.Committed committed -> first != 0 && committed.first() == first && committed.last() == survey.lastPositionOfAppendAt(first);
-            case Answer.Declined declined -> declined.duplicate() || declined.ground().equals(Answer.Ground.ABANDONED);
+            case Answer.Committed committed ->
+                first != 0 && committed.first() == first && committed.last() == survey.lastPositionOfAppendAt(first);
+            case Answer.Declined declined ->
+                declined.duplicate() || declined.ground().equals(Answer.Ground.ABANDONED);
             case Answer.Refused _, Answer.Unknown _ -> true;
             case Answer.BrokenGuard _, Answer.FailedMember _, Answer.RuleError _, Answer.Invalid _ -> false;
         };
-        verdict.require(Promise.ABANDON_IS_RIGHT, right, () -> "the key's first position is " + first + ": " + Verdict.show(abandon));
+        verdict.require(
+                Promise.ABANDON_IS_RIGHT,
+                right,
+                () -> "the key's first position is " + first + ": " + Verdict.show(abandon));
         if (answer instanceof Answer.Refused) return;
-        survey.closedKeys().explain(abandon.key(), abandon.call().start(), (ground, _) -> ground.equals(Answer.Ground.ABANDONED));
+        survey.closedKeys()
+                .explain(abandon.key(), abandon.call().start(), (ground, _) -> ground.equals(Answer.Ground.ABANDONED));
     }
 
     private record Judged(Fact.Request request, int index) {
@@ -44,8 +50,12 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
             long balance = cap.balanceAt(log, before);
             long change = cap.changeBetween(log, before, before + member.events().length);
             boolean malformed = !member.labels().isEmpty() && cap.isMalformedFor(member.labels());
-            require(Promise.WITHIN_LIMITS, !cap.forbids(balance, change) && !malformed, judged,
-                    () -> "committed at %d, and changed a balance of %d by %d, in spite of %s".formatted(before + 1, balance, change, cap));
+            require(
+                    Promise.WITHIN_LIMITS,
+                    !cap.forbids(balance, change) && !malformed,
+                    judged,
+                    () -> "committed at %d, and changed a balance of %d by %d, in spite of %s"
+                            .formatted(before + 1, balance, change, cap));
         }
     }
 
@@ -57,20 +67,32 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
             case Answer.Declined(Answer.Ground ground, boolean duplicate) -> {
                 checkNotInLog(judged);
                 if (!duplicate || attempt.neverSent()) {
-                    require(Promise.DECLINED_IS_TRUE, isTrue(ground, judged, call.start(), call.end()), judged, () -> "was not so at any moment of its call");
+                    require(
+                            Promise.DECLINED_IS_TRUE,
+                            isTrue(ground, judged, call.start(), call.end()),
+                            judged,
+                            () -> "was not so at any moment of its call");
                 }
             }
             case Answer.RuleError(String message) -> {
                 checkNotInLog(judged);
-                require(Promise.DECLINED_IS_TRUE, couldBreakRuleIn(message, judged.member(), call), judged, () -> "broke no rule of that name at any moment of its call");
+                require(
+                        Promise.DECLINED_IS_TRUE,
+                        couldBreakRuleIn(message, judged.member(), call),
+                        judged,
+                        () -> "broke no rule of that name at any moment of its call");
             }
             case Answer.BrokenGuard _, Answer.FailedMember _ ->
-                require(Promise.DECLINED_IS_FINAL, !survey.closedKeys().wasKnownClosedBefore(key, call.start()), judged,
+                require(
+                        Promise.DECLINED_IS_FINAL,
+                        !survey.closedKeys().wasKnownClosedBefore(key, call.start()),
+                        judged,
                         () -> "conflicted though its key was known to be closed before it was sent");
             case Answer.Committed _, Answer.Invalid _, Answer.Refused _, Answer.Unknown _ -> {}
         }
         if (answer instanceof Answer.Declined || answer instanceof Answer.Unknown) {
-            survey.closedKeys().explain(key, call.start(), (ground, seenAt) -> isTrue(ground, judged, call.start(), seenAt));
+            survey.closedKeys()
+                    .explain(key, call.start(), (ground, seenAt) -> isTrue(ground, judged, call.start(), seenAt));
         }
     }
 
@@ -85,11 +107,16 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
         long position = ground.position();
         if (position < survey.acknowledgedBefore(start) || position > survey.furthestAt(end)) return false;
         // The condition comes first, then the limits, then the rules.
-        Stream<Guard> guards = Stream.concat(judged.index() == 0 ? judged.request().shared().stream() : Stream.empty(), member.guards().stream());
-        if (guards.anyMatch(guard -> log.count(guard.filter(), guard.after(), position) > guard.tolerate())) return false;
+        Stream<Guard> guards = Stream.concat(
+                judged.index() == 0 ? judged.request().shared().stream() : Stream.empty(), member.guards().stream());
+        if (guards.anyMatch(guard -> log.count(guard.filter(), guard.after(), position) > guard.tolerate()))
+            return false;
         if (member.caps().stream().anyMatch(cap -> cap.isMalformedFor(member.labels()))) return false;
         Integer limit = ground.limit();
-        if (limit != null) return limit >= 0 && limit < member.caps().size() && fits(ground, member.caps().get(limit), member);
+        if (limit != null)
+            return limit >= 0
+                    && limit < member.caps().size()
+                    && fits(ground, member.caps().get(limit), member);
         String tag = ground.tag();
         if (tag == null || member.caps().stream().anyMatch(cap -> forbids(cap, member, position))) return false;
         return rules.possible(name -> name.equals(ground.rule()), position, position, start, end)
@@ -109,15 +136,29 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
     private boolean couldBreakRuleIn(String message, Fact.Member member, Call call) {
         long from = survey.acknowledgedBefore(call.start());
         long until = survey.furthestAt(call.end());
-        List<String> tags = member.labels().stream().flatMap(event -> event.tags().stream()).distinct().toList();
+        List<String> tags = member.labels().stream()
+                .flatMap(event -> event.tags().stream())
+                .distinct()
+                .toList();
         return rules.possible(message::contains, from, until, call.start(), call.end())
-                .anyMatch(rule -> tags.stream().filter(rule::covers).anyMatch(tag ->
-                        LongStream.concat(LongStream.of(from), Arrays.stream(log.matches(Filter.tagged(tag), from, until)).map(survey::lastPositionOfAppendAt))
+                .anyMatch(rule -> tags.stream()
+                        .filter(rule::covers)
+                        .anyMatch(tag -> LongStream.concat(
+                                        LongStream.of(from),
+                                        Arrays.stream(log.matches(Filter.tagged(tag), from, until))
+                                                .map(survey::lastPositionOfAppendAt))
                                 .anyMatch(head -> forbids(rule.on(tag), member, head))));
     }
 
     private void require(Promise promise, boolean held, Judged judged, Supplier<String> complaint) {
-        verdict.require(promise, held, () -> "key %s (member %d) %s: %s"
-                .formatted(judged.member().key(), judged.index(), complaint.get(), Verdict.show(judged.request())));
+        verdict.require(
+                promise,
+                held,
+                () -> "key %s (member %d) %s: %s"
+                        .formatted(
+                                judged.member().key(),
+                                judged.index(),
+                                complaint.get(),
+                                Verdict.show(judged.request())));
     }
 }

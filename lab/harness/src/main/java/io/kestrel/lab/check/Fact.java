@@ -1,12 +1,11 @@
 package io.kestrel.lab.check;
 
-import org.jspecify.annotations.Nullable;
-
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Each stands alone, so their order does not matter, except among {@link Logged} events. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "fact")
@@ -15,9 +14,9 @@ import java.util.List;
     @JsonSubTypes.Type(Fact.Logged.class),
     @JsonSubTypes.Type(Fact.Request.class),
     @JsonSubTypes.Type(Fact.Abandon.class),
-@JsonSubTypes.Type(Fact.RuleChange.class),
-@JsonSubTypes.Type(Fact.RuleList.class),
-@JsonSubTypes.Type(Fact.Reading.class),
+    @JsonSubTypes.Type(Fact.RuleChange.class),
+    @JsonSubTypes.Type(Fact.RuleList.class),
+    @JsonSubTypes.Type(Fact.Reading.class),
     @JsonSubTypes.Type(Fact.LookUp.class),
     @JsonSubTypes.Type(Fact.Delivered.class),
     @JsonSubTypes.Type(Fact.Unanswered.class),
@@ -36,17 +35,20 @@ public sealed interface Fact {
      * @param faultsKnown false if faults came from outside, so that nobody knows when a node was running
      * @param withLimits whether the load has limits and rules
      */
-record Began(long seed, long earlierEvents, boolean faultsKnown, boolean withLimits) implements Fact {}
+    record Began(long seed, long earlierEvents, boolean faultsKnown, boolean withLimits) implements Fact {}
 
     /** An event of the log as it was read at the end. The digest covers all that its sender gave it. */
     record Logged(long position, long timestamp, String type, List<String> tags, long digest) implements Fact {}
 
     /** A group, or a lone append as a group of one, with every attempt to send it. Its events are unlike any others. */
     record Request(List<Guard> shared, List<Member> members, List<Attempt> attempts) implements Fact {
-long firstSent() {
-return attempts.stream().mapToLong(attempt -> attempt.call().start()).min().orElseThrow();
-}
-}
+        long firstSent() {
+            return attempts.stream()
+                    .mapToLong(attempt -> attempt.call().start())
+                    .min()
+                    .orElseThrow();
+        }
+    }
 
     /**
      * @param key empty if it was left to the node, so that the append can be neither resent nor settled
@@ -54,28 +56,38 @@ return attempts.stream().mapToLong(attempt -> attempt.call().start()).min().orEl
      * @param labels of the events, unless the answers show that nothing can have been Declined or Invalid
      * @param committedEarlier another request has committed this very append, so here it can only be a duplicate
      */
-    record Member(String key, long[] events, List<Guard> guards,
-@JsonSetter(nulls = Nulls.AS_EMPTY) List<Cap> caps, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Labels> labels, boolean committedEarlier) {}
+    record Member(
+            String key,
+            long[] events,
+            List<Guard> guards,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Cap> caps,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Labels> labels,
+            boolean committedEarlier) {}
 
     /**
      * @param answers one for each member
      * @param neverSent the key was marked as never sent before, or left to the node, so a Declined need not close it
      */
-record Attempt(Call call, long timeoutMillis, List<Answer> answers, boolean neverSent) {}
+    record Attempt(Call call, long timeoutMillis, List<Answer> answers, boolean neverSent) {}
 
-/** One attempt to close a key. */
-record Abandon(Call call, String key, Answer answer) implements Fact {}
+    /** One attempt to close a key. */
+    record Abandon(Call call, String key, Answer answer) implements Fact {}
 
-/**
+    /**
      * Sets a rule, or with null removes it. Unless it was acknowledged, it may take effect at any later time.
      *
      * @param call from its first attempt to its acknowledgement. No later copy of it may have any effect.
      * @param holdsAfter the position that the acknowledgement named, if it named one
      */
-record RuleChange(Call call, String name, @Nullable CapRule rule, boolean acknowledged, @Nullable Long holdsAfter) implements Fact {}
+    record RuleChange(
+            Call call,
+            String name,
+            @Nullable CapRule rule,
+            boolean acknowledged,
+            @Nullable Long holdsAfter) implements Fact {}
 
-/** A fresh list of the rules. */
-record RuleList(Call call, List<CapRule> rules) implements Fact {}
+    /** A fresh list of the rules. */
+    record RuleList(Call call, List<CapRule> rules) implements Fact {}
 
     /** How far a read was asked to reach. */
     record Reach(boolean fresh, long atLeast) {}
@@ -100,7 +112,8 @@ record RuleList(Call call, List<CapRule> rules) implements Fact {}
     }
 
     /** Both positions are 0 if the key was not committed. */
-record LookUp(Call call, Reach reach, String key, long head, long first, long last, Answer.@Nullable Ground closed) implements Fact {}
+    record LookUp(Call call, Reach reach, String key, long head, long first, long last, Answer.@Nullable Ground closed)
+            implements Fact {}
 
     /** A subscription that had come as far as {@code after} moved on to {@code through}. */
     record Delivered(Call call, Filter filter, long after, long through, Seen events) implements Fact {}

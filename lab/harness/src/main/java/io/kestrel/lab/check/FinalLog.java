@@ -45,10 +45,10 @@ final class FinalLog {
     }
 
     Set<String> tags() {
-return byTag.keySet();
-}
+        return byTag.keySet();
+    }
 
-/** The positions in (after, through] that match, ascending. */
+    /** The positions in (after, through] that match, ascending. */
     long[] matches(Filter filter, long after, long through) {
         List<Longs> terms = postings(filter);
         if (terms.size() == 1) return terms.getFirst().between(after, through).toArray();

@@ -7,6 +7,8 @@ public record Labels(String type, List<String> tags) {
     boolean match(Filter filter) {
         return filter.anyOf().isEmpty()
                 || filter.anyOf().stream()
-                        .anyMatch(term -> (term.types().isEmpty() || term.types().contains(type)) && tags.containsAll(term.tags()));
+                        .anyMatch(
+                                term -> (term.types().isEmpty() || term.types().contains(type))
+                                        && tags.containsAll(term.tags()));
     }
 }

@@ -11,22 +11,24 @@ public enum Promise {
     DURABLE(1, "a Committed append keeps its positions"),
     CONDITIONAL(2, "an append commits only if its condition holds at its position"),
     WITHIN_LIMITS(2, "an append commits only if none of its limits declines it at its position"),
-WITHIN_RULES(2, "an append commits only if no rule in force declines it at its position, whatever its protocol"),
-CONFLICT_IS_TRUE(3, "Conflict is answered only over committed events that match, or a group's earlier member"),
+    WITHIN_RULES(2, "an append commits only if no rule in force declines it at its position, whatever its protocol"),
+    CONFLICT_IS_TRUE(3, "Conflict is answered only over committed events that match, or a group's earlier member"),
     CONFLICT_IS_FINAL(3, "no copy of a request that conflicted ever commits"),
     MISSED_EVENTS_ARE_RIGHT(3, "the events that a Conflict carries are exactly those the decision missed"),
-    DECLINED_IS_TRUE(3, "Declined names a limit, or a rule in force, that committed events made it break during the call"),
-ONCE(4, "a key is applied at most once, and is looked up before the condition"),
-    DECLINED_IS_FINAL(4, "a key that was Declined or abandoned never commits, and is Declined again with the first reason"),
-ABANDON_IS_RIGHT(4, "abandon closes a key, or tells the positions that it committed"),
-KEY_LOOK_UPS_ARE_RIGHT(4, "a key look-up tells what the log holds as of its head"),
+    DECLINED_IS_TRUE(
+            3, "Declined names a limit, or a rule in force, that committed events made it break during the call"),
+    ONCE(4, "a key is applied at most once, and is looked up before the condition"),
+    DECLINED_IS_FINAL(
+            4, "a key that was Declined or abandoned never commits, and is Declined again with the first reason"),
+    ABANDON_IS_RIGHT(4, "abandon closes a key, or tells the positions that it committed"),
+    KEY_LOOK_UPS_ARE_RIGHT(4, "a key look-up tells what the log holds as of its head"),
     ONE_ORDER(5, "every read shows the one log as of its head"),
     SUBSCRIPTIONS_ARE_SEAMLESS(5, "a subscription delivers every match once and in order, resumed on any node"),
     REAL_TIME_ORDER(5, "an append lands after all that were acknowledged before it was sent"),
     HEADS_NEVER_SPLIT(6, "a head never splits an append or a group"),
     TRUNCATION_IS_DECLARED(6, "a read says so if, and only if, it was cut short"),
     FRESH_IS_FRESH(6, "a fresh read includes every append and closed key acknowledged before it began"),
-RULE_LISTS_ARE_FRESH(6, "a list of the rules includes every change acknowledged before it was asked for"),
+    RULE_LISTS_ARE_FRESH(6, "a list of the rules includes every change acknowledged before it was asked for"),
     AT_LEAST_REACHES(6, "an atLeast read reaches its position or fails"),
     REFUSED_WAS_NOT_APPLIED(7, "an append that was only ever Refused is not in the log"),
     NO_COMMIT_WITHOUT_MAJORITY(7, "nothing commits while no majority is reachable"),
@@ -44,7 +46,8 @@ RULE_LISTS_ARE_FRESH(6, "a list of the rules includes every change acknowledged 
     EVERY_CALL_SETTLES(11, "after healing, every append and every buyer in a storm has a final answer"),
     SUBSCRIBERS_KEEP_UP(11, "every subscriber reaches the end of the log, though another never reads"),
     /** Not a promise of the store, but of the run: without it a pass would mean nothing. */
-    THE_RUN_HAD_TEETH(-1, "the faults hit, and the run saw commits, conflicts, declines, duplicates, reads and deliveries");
+    THE_RUN_HAD_TEETH(
+            -1, "the faults hit, and the run saw commits, conflicts, declines, duplicates, reads and deliveries");
 
     private final int number;
     private final String wording;

@@ -17,8 +17,10 @@ record ReadCheck(FinalLog log, Survey survey, Verdict verdict) {
                 ? lookUp.first() == 0
                 : lookUp.first() == first && lookUp.last() == survey.lastPositionOfAppendAt(first);
         require(Promise.KEY_LOOK_UPS_ARE_RIGHT, right, () -> "the key's first position is " + first, lookUp);
-if (lookUp.reach().fresh() && survey.closedKeys().wasKnownClosedBefore(lookUp.key(), lookUp.call().start()))
-require(Promise.FRESH_IS_FRESH, lookUp.closed() != null, () -> "the key was known to be closed", lookUp);
+        if (lookUp.reach().fresh()
+                && survey.closedKeys()
+                        .wasKnownClosedBefore(lookUp.key(), lookUp.call().start()))
+            require(Promise.FRESH_IS_FRESH, lookUp.closed() != null, () -> "the key was known to be closed", lookUp);
     }
 
     void judge(Fact.Delivered delivered) {

@@ -96,7 +96,8 @@ final class RequestCheck {
         if (onlyRefused)
             require(Promise.REFUSED_WAS_NOT_APPLIED, !landedHere(member), member, "was Refused every time");
         else if (!request.members().get(member).key().isEmpty())
- require( Promise.EVERY_CALL_SETTLES,
+            require(
+                    Promise.EVERY_CALL_SETTLES,
                     answers.stream().anyMatch(Answer::settles),
                     member,
                     "never got a final answer");
@@ -116,8 +117,7 @@ final class RequestCheck {
         long lateMillis = (call.end() - call.start()) / 1_000 - attempt.timeoutMillis() - DEADLINE_SLACK_MILLIS;
         // Our own client keeps its deadline whatever the nodes do. Over HTTP only the node can, and only while it runs.
         boolean overHttp = call.route() == Call.Route.HTTP || call.route() == Call.Route.DCB;
-if (lateMillis > 0 && overHttp && (!faultsKnown || survey.nodeWasStoppedDuring(call)))
-            return;
+        if (lateMillis > 0 && overHttp && (!faultsKnown || survey.nodeWasStoppedDuring(call))) return;
         // A wait for a core is a clue and no excuse: the node's own threads may be what kept the cores busy.
         verdict.require(
                 Promise.ANSWERED_IN_TIME,
@@ -224,9 +224,9 @@ if (lateMillis > 0 && overHttp && (!faultsKnown || survey.nodeWasStoppedDuring(c
                 yield guardsOf(member).stream().anyMatch(guard -> guard.after() > known);
             }
             case OTHER -> {
-Fact.Member sent = request.members().get(member);
-yield sent.caps().stream().anyMatch(cap -> cap.isMalformedFor(sent.labels()));
-}
+                Fact.Member sent = request.members().get(member);
+                yield sent.caps().stream().anyMatch(cap -> cap.isMalformedFor(sent.labels()));
+            }
         };
     }
 

@@ -1,17 +1,17 @@
 package io.kestrel.lab.check;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which rules can have been in force when. A change takes no position, so its place in the log is known only roughly: it
@@ -20,7 +20,8 @@ import java.util.TreeSet;
  */
 final class RuleHistory {
     /** Until another acknowledged change began after this one had ended, this one may be in force. */
-    private record Version(@Nullable CapRule rule, long fromTime, long untilTime, long fromPosition, long untilPosition) {
+    private record Version(
+            @Nullable CapRule rule, long fromTime, long untilTime, long fromPosition, long untilPosition) {
         /** At some place between two heads of the log, and some moment between two times. */
         boolean mayHold(long fromHead, long untilHead, long start, long end) {
             return fromPosition <= untilHead && fromHead <= untilPosition && fromTime <= end && start <= untilTime;
@@ -39,14 +40,17 @@ final class RuleHistory {
     RuleHistory(FinalLog log, Survey survey) {
         this.log = log;
         this.survey = survey;
-        survey.ruleChanges().stream().collect(Collectors.groupingBy(Fact.RuleChange::name)).forEach((name, changes) -> {
-            List<Version> own = new ArrayList<>(List.of(version(null, Long.MIN_VALUE, Long.MIN_VALUE, changes)));
-            for (Fact.RuleChange change : changes) {
-                long end = change.acknowledged() ? change.call().end() : Long.MAX_VALUE;
-                own.add(version(change.rule(), change.call().start(), end, changes));
-            }
-            versions.put(name, own);
-        });
+        survey.ruleChanges().stream()
+                .collect(Collectors.groupingBy(Fact.RuleChange::name))
+                .forEach((name, changes) -> {
+                    List<Version> own =
+                            new ArrayList<>(List.of(version(null, Long.MIN_VALUE, Long.MIN_VALUE, changes)));
+                    for (Fact.RuleChange change : changes) {
+                        long end = change.acknowledged() ? change.call().end() : Long.MAX_VALUE;
+                        own.add(version(change.rule(), change.call().start(), end, changes));
+                    }
+                    versions.put(name, own);
+                });
     }
 
     /** The rules with such a name that can have been in force between these heads, at some moment between these times. */
@@ -62,11 +66,13 @@ final class RuleHistory {
     void judgeLog(Verdict verdict) {
         NavigableSet<String> tags = tagsThatRulesCover();
         versions.forEach((name, own) -> coveredAppends(own, tags).forEach((first, itsTags) -> {
-            List<Version> possible = own.stream().filter(version -> version.mayJudge(first)).toList();
+            List<Version> possible =
+                    own.stream().filter(version -> version.mayJudge(first)).toList();
             if (possible.stream().anyMatch(version -> version.rule() == null)) return;
             verdict.require(
                     Promise.WITHIN_RULES,
-                    possible.stream().anyMatch(version -> allows(Objects.requireNonNull(version.rule()), first, itsTags)),
+                    possible.stream()
+                            .anyMatch(version -> allows(Objects.requireNonNull(version.rule()), first, itsTags)),
                     () -> "the append at %d, on %s, committed in spite of %s".formatted(first, itsTags, possible));
         }));
     }
@@ -76,21 +82,32 @@ final class RuleHistory {
         Map<String, CapRule> listed = list.rules().stream().collect(Collectors.toMap(CapRule::name, rule -> rule));
         versions.forEach((name, own) -> verdict.require(
                 Promise.RULE_LISTS_ARE_FRESH,
-                own.stream().anyMatch(version -> Objects.equals(version.rule(), listed.get(name))
-                        && version.mayHold(0, Long.MAX_VALUE, list.call().start(), list.call().end())),
-                () -> "%s listed %s as %s, but its versions were %s".formatted(list.call(), name, listed.get(name), own)));
+                own.stream()
+                        .anyMatch(version -> Objects.equals(version.rule(), listed.get(name))
+                                && version.mayHold(
+                                        0,
+                                        Long.MAX_VALUE,
+                                        list.call().start(),
+                                        list.call().end())),
+                () -> "%s listed %s as %s, but its versions were %s"
+                        .formatted(list.call(), name, listed.get(name), own)));
     }
 
     private Version version(@Nullable CapRule rule, long start, long end, List<Fact.RuleChange> changes) {
-long untilTime = Long.MAX_VALUE;
-long untilPosition = Long.MAX_VALUE;
-for (Fact.RuleChange later : changes) {
-if (!later.acknowledged() || later.call().start() <= end) continue;
-untilTime = Math.min(untilTime, later.call().end());
-if (later.holdsAfter() instanceof Long position) untilPosition = Math.min(untilPosition, position);
-}
-return new Version(rule, start, untilTime, survey.knownBefore(start), Math.min(untilPosition, survey.furthestAt(untilTime)));
-}
+        long untilTime = Long.MAX_VALUE;
+        long untilPosition = Long.MAX_VALUE;
+        for (Fact.RuleChange later : changes) {
+            if (!later.acknowledged() || later.call().start() <= end) continue;
+            untilTime = Math.min(untilTime, later.call().end());
+            if (later.holdsAfter() instanceof Long position) untilPosition = Math.min(untilPosition, position);
+        }
+        return new Version(
+                rule,
+                start,
+                untilTime,
+                survey.knownBefore(start),
+                Math.min(untilPosition, survey.furthestAt(untilTime)));
+    }
 
     private boolean allows(CapRule rule, long first, Set<String> tags) {
         long last = survey.lastPositionOfAppendAt(first);
@@ -108,7 +125,8 @@ return new Version(rule, start, untilTime, survey.knownBefore(start), Math.min(u
             if (rule == null) continue;
             tags.tailSet(rule.tag()).stream().takeWhile(rule::covers).forEach(tag -> {
                 for (long position : log.matches(Filter.tagged(tag), version.fromPosition(), version.untilPosition()))
-                    appends.computeIfAbsent(survey.firstPositionOfAppendAt(position), _ -> new TreeSet<>()).add(tag);
+                    appends.computeIfAbsent(survey.firstPositionOfAppendAt(position), _ -> new TreeSet<>())
+                            .add(tag);
             });
         }
         return appends;
@@ -119,6 +137,8 @@ return new Version(rule, start, untilTime, survey.knownBefore(start), Math.min(u
         Set<Character> initials = possible(_ -> true, 0, Long.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE)
                 .map(rule -> rule.tag().charAt(0))
                 .collect(Collectors.toSet());
-        return log.tags().stream().filter(tag -> initials.contains(tag.charAt(0))).collect(Collectors.toCollection(TreeSet::new));
+        return log.tags().stream()
+                .filter(tag -> initials.contains(tag.charAt(0)))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -1,10 +1,9 @@
 package io.kestrel.lab.check;
 
-import java.util.Arrays;
-import java.util.Collection;
-
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,11 +16,11 @@ final class Survey {
     private final Frontier acknowledged;
     private final Frontier known;
     /** By position: when the last was first sent of the appends up to there. */
-private final long[] lastSent;
+    private final long[] lastSent;
 
-private final ClosedKeys closedKeys = new ClosedKeys();
-private final Queue<Fact.RuleChange> ruleChanges = new ConcurrentLinkedQueue<>();
-private final PositionTable firstOfKey;
+    private final ClosedKeys closedKeys = new ClosedKeys();
+    private final Queue<Fact.RuleChange> ruleChanges = new ConcurrentLinkedQueue<>();
+    private final PositionTable firstOfKey;
     private final BitSet sent = new BitSet();
     private final BitSet midAppend = new BitSet();
     private final BitSet midGroup = new BitSet();
@@ -38,8 +37,8 @@ private final PositionTable firstOfKey;
         known = new Frontier(log.end());
         firstOfKey = new PositionTable((int) log.end());
         lastSent = new long[Math.toIntExact(log.end()) + 1];
-history.forEachFact(this::take);
-Arrays.parallelPrefix(lastSent, Math::max);
+        history.forEachFact(this::take);
+        Arrays.parallelPrefix(lastSent, Math::max);
         acknowledged.seal();
         known.seal();
 
@@ -59,35 +58,35 @@ Arrays.parallelPrefix(lastSent, Math::max);
     }
 
     /** The furthest that the log can have reached at {@code time}, since the next append had not been sent yet. */
-long furthestAt(long time) {
-int low = 0;
-int high = lastSent.length - 1;
-while (low < high) {
-int middle = (low + high + 1) >>> 1;
-if (lastSent[middle] <= time) low = middle;
-else high = middle - 1;
-}
-return low;
-}
+    long furthestAt(long time) {
+        int low = 0;
+        int high = lastSent.length - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (lastSent[middle] <= time) low = middle;
+            else high = middle - 1;
+        }
+        return low;
+    }
 
-ClosedKeys closedKeys() {
-return closedKeys;
-}
+    ClosedKeys closedKeys() {
+        return closedKeys;
+    }
 
-Collection<Fact.RuleChange> ruleChanges() {
-return ruleChanges;
-}
+    Collection<Fact.RuleChange> ruleChanges() {
+        return ruleChanges;
+    }
 
-/** 0 if the key was never committed. */
+    /** 0 if the key was never committed. */
     long firstPositionOf(String key) {
         return firstOfKey.get(Digests.of(key));
     }
 
     long firstPositionOfAppendAt(long position) {
-return midAppend.previousClearBit((int) position - 1) + 1L;
-}
+        return midAppend.previousClearBit((int) position - 1) + 1L;
+    }
 
-long lastPositionOfAppendAt(long first) {
+    long lastPositionOfAppendAt(long first) {
         return midAppend.nextClearBit((int) first);
     }
 
@@ -125,14 +124,14 @@ long lastPositionOfAppendAt(long first) {
     }
 
     private void take(Fact fact) {
-closedKeys.take(fact);
+        closedKeys.take(fact);
         switch (fact) {
             case Fact.Request request -> take(request);
             case Fact.Reading reading ->
                 known.learn(reading.head(), reading.call().end());
             case Fact.LookUp lookUp -> known.learn(lookUp.head(), lookUp.call().end());
             case Fact.RuleChange change -> ruleChanges.add(change);
-case Fact.Ready ready -> histories.add(ready.history());
+            case Fact.Ready ready -> histories.add(ready.history());
             case Fact.Started start -> starts.add(start);
             case Fact.Stopped stop -> stops.add(stop);
             case Fact.Starved starved -> starvations.add(starved);
@@ -160,11 +159,11 @@ case Fact.Ready ready -> histories.add(ready.history());
     private synchronized void claim(Fact.Member member, long first, long previousMembersLast, long sentAt) {
         for (long event : member.events()) sent.set((int) log.positionOf(event));
         if (first == 0) return;
-lastSent[(int) first] = sentAt;
+        lastSent[(int) first] = sentAt;
         midAppend.set((int) first, (int) first + member.events().length - 1);
         if (previousMembersLast != 0) midGroup.set((int) previousMembersLast);
         if (member.key().isEmpty()) return;
-long other = firstOfKey.putIfAbsent(Digests.of(member.key()), first);
+        long other = firstOfKey.putIfAbsent(Digests.of(member.key()), first);
         verdict.require(
                 Promise.ONCE,
                 other == 0,

@@ -1,8 +1,5 @@
 package io.kestrel.lab.http;
 
-import io.kestrel.model.Limit;
-import io.kestrel.model.Rule;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,11 +11,13 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.time.Duration;
@@ -41,21 +40,30 @@ public final class HttpBodies {
     private HttpBodies() {}
 
     public static Map<String, Object> append(Append append) {
-Map<String, Object> json = new HashMap<>(events(append.events()));
-json.put("condition", condition(append.condition()));
-json.put("key", append.key());
-json.put("wantsMissed", append.wantsMissed());
-if (!append.limits().isEmpty()) json.put("limits", append.limits().stream().map(HttpBodies::limit).toList());
-return json;
-}
+        Map<String, Object> json = new HashMap<>(events(append.events()));
+        json.put("condition", condition(append.condition()));
+        json.put("key", append.key());
+        json.put("wantsMissed", append.wantsMissed());
+        if (!append.limits().isEmpty())
+            json.put("limits", append.limits().stream().map(HttpBodies::limit).toList());
+        return json;
+    }
 
-public static Map<String, Object> events(List<Event> events) {
-return Map.of("events", events.stream().map(HttpBodies::event).toList());
-}
+    public static Map<String, Object> events(List<Event> events) {
+        return Map.of("events", events.stream().map(HttpBodies::event).toList());
+    }
 
-public static Map<String, Object> rule(Rule rule) {
-return Map.of(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag(), "taken", rule.taken(), "returned", rule.returned(), "atMost", rule.atMost());
-}
+    public static Map<String, Object> rule(Rule rule) {
+        return Map.of(
+                rule.isPrefix() ? "tagPrefix" : "tag",
+                rule.tag(),
+                "taken",
+                rule.taken(),
+                "returned",
+                rule.returned(),
+                "atMost",
+                rule.atMost());
+    }
 
     public static Map<String, Object> group(Group group) {
         return Map.of(
@@ -80,7 +88,7 @@ return Map.of(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag(), "taken", rule.t
             case "" -> toCommitted(answer);
             case "conflict" -> toConflict(answer);
             case "declined" -> toDeclined(answer);
-case "refused" ->
+            case "refused" ->
                 new AppendResult.Refused(
                         message,
                         Duration.ofMillis(answer.path("retryAfterMillis").asLong()));
@@ -103,23 +111,30 @@ case "refused" ->
     }
 
     public static AppendResult.Declined toDeclined(JsonNode answer) {
-String tag = answer.path("tag").asText();
-long balance = answer.path("balance").asLong();
-long atMost = answer.path("atMost").asLong();
-AppendResult.Reason reason = new AppendResult.Abandoned();
-if (answer.has("limit")) reason = new AppendResult.BrokenLimit(answer.get("limit").asInt(), tag, balance, atMost);
-if (answer.has("rule")) reason = new AppendResult.BrokenRule(answer.get("rule").asText(), tag, balance, atMost);
-return new AppendResult.Declined(reason, position(answer, "position"), answer.path("duplicate").asBoolean());
-}
+        String tag = answer.path("tag").asText();
+        long balance = answer.path("balance").asLong();
+        long atMost = answer.path("atMost").asLong();
+        AppendResult.Reason reason = new AppendResult.Abandoned();
+        if (answer.has("limit"))
+            reason = new AppendResult.BrokenLimit(answer.get("limit").asInt(), tag, balance, atMost);
+        if (answer.has("rule"))
+            reason = new AppendResult.BrokenRule(answer.get("rule").asText(), tag, balance, atMost);
+        return new AppendResult.Declined(
+                reason, position(answer, "position"), answer.path("duplicate").asBoolean());
+    }
 
-public static Rule toRule(JsonNode json) {
-boolean isPrefix = json.has("tagPrefix");
-return new Rule(json.get("name").asText(), json.get(isPrefix ? "tagPrefix" : "tag").asText(), isPrefix,
-json.path("taken").valueStream().map(JsonNode::asText).toList(),
-json.path("returned").valueStream().map(JsonNode::asText).toList(), json.get("atMost").asLong());
-}
+    public static Rule toRule(JsonNode json) {
+        boolean isPrefix = json.has("tagPrefix");
+        return new Rule(
+                json.get("name").asText(),
+                json.get(isPrefix ? "tagPrefix" : "tag").asText(),
+                isPrefix,
+                json.path("taken").valueStream().map(JsonNode::asText).toList(),
+                json.path("returned").valueStream().map(JsonNode::asText).toList(),
+                json.get("atMost").asLong());
+    }
 
-public static ReadResult toReadResult(JsonNode answer) {
+    public static ReadResult toReadResult(JsonNode answer) {
         List<Matches> matches = answer.get("results")
                 .valueStream()
                 .map(found -> found.has("count")
@@ -193,10 +208,10 @@ public static ReadResult toReadResult(JsonNode answer) {
     }
 
     private static Map<String, Object> limit(Limit limit) {
-return Map.of("taken", query(limit.taken()), "returned", query(limit.returned()), "atMost", limit.atMost());
-}
+        return Map.of("taken", query(limit.taken()), "returned", query(limit.returned()), "atMost", limit.atMost());
+    }
 
-private static Map<String, Object> selection(Selection selection) {
+    private static Map<String, Object> selection(Selection selection) {
         var json = new HashMap<String, Object>(Map.of(
                 "query", query(selection.query()), "after", selection.after().value()));
         if (!selection.before().equals(Position.END))

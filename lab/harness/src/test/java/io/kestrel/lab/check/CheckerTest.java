@@ -54,27 +54,31 @@ class CheckerTest {
     }
 
     @Test
-void whatTheContractLeavesOpenPasses() throws IOException {
-Script s = Script.sound();
-// The answer that closed the key was lost.
-s.request(s.capped("lost", 2), new Answer.Unknown(""), again(byLimit(2, 2, 2)));
-s.add(new Fact.Abandon(s.call(), "lost", again(byLimit(2, 2, 2))));
-// A key that was never sent before need not be closed.
-s.add(new Fact.Request(List.of(), List.of(s.capped("new", 2)), List.of(new Fact.Attempt(s.call(), 1_000, List.of(byLimit(2, 2, 2)), true))));
-s.add(new Fact.LookUp(s.call(), FRESH, "new", 2, 0, 0, null));
-// A change with no answer may take effect at any time, or never.
-CapRule rule = new CapRule("few", "seat", false, Set.of("Sold"), Set.of(), 1);
-s.add(new Fact.RuleChange(s.call(), "few", rule, false, null));
-s.add(new Fact.RuleChange(s.call(), "few", null, true, null));
-commit(s, s.member("before", 1));
-s.request(s.member("after", 1), byRule(3, 1, 3));
-s.request(s.member("", 1), new Answer.RuleError("the rule few says no"));
-s.request(s.member("", 1), new Answer.Unknown(""));
+    void whatTheContractLeavesOpenPasses() throws IOException {
+        Script s = Script.sound();
+        // The answer that closed the key was lost.
+        s.request(s.capped("lost", 2), new Answer.Unknown(""), again(byLimit(2, 2, 2)));
+        s.add(new Fact.Abandon(s.call(), "lost", again(byLimit(2, 2, 2))));
+        // A key that was never sent before need not be closed.
+        s.add(new Fact.Request(
+                List.of(),
+                List.of(s.capped("new", 2)),
+                List.of(new Fact.Attempt(s.call(), 1_000, List.of(byLimit(2, 2, 2)), true))));
+        s.add(new Fact.LookUp(s.call(), FRESH, "new", 2, 0, 0, null));
+        // A change with no answer may take effect at any time, or never.
+        CapRule rule = new CapRule("few", "seat", false, Set.of("Sold"), Set.of(), 1);
+        s.add(new Fact.RuleChange(s.call(), "few", rule, false, null));
+        s.add(new Fact.RuleChange(s.call(), "few", null, true, null));
+        commit(s, s.member("before", 1));
+        s.request(s.member("after", 1), byRule(3, 1, 3));
+        s.request(s.member("", 1), new Answer.RuleError("the rule few says no"));
+        s.request(s.member("", 1), new Answer.Unknown(""));
 
-assertThat(s.judge(folder).broken()).isEmpty();
-}
+        assertThat(s.judge(folder).broken()).isEmpty();
+    }
 
-@Test void everyPromiseHasALie() {
+    @Test
+    void everyPromiseHasALie() {
         assertThat(lies().map(Lie::breaks).distinct()).containsExactlyInAnyOrder(Promise.values());
     }
 
@@ -90,7 +94,15 @@ assertThat(s.judge(folder).broken()).isEmpty();
         Stream<Lie> observed = OBSERVED.stream()
                 .map(promise ->
                         new Lie(promise, "seen: " + promise, s -> s.add(new Fact.Observed(promise, false, 0, ""))));
-        return Stream.of(aboutTheLog(), aboutAnswers(), aboutLimits(), aboutRules(), aboutClosedKeys(), aboutReads(), observed).flatMap(lies -> lies);
+        return Stream.of(
+                        aboutTheLog(),
+                        aboutAnswers(),
+                        aboutLimits(),
+                        aboutRules(),
+                        aboutClosedKeys(),
+                        aboutReads(),
+                        observed)
+                .flatMap(lies -> lies);
     }
 
     private static Stream<Lie> aboutTheLog() {
@@ -203,11 +215,19 @@ assertThat(s.judge(folder).broken()).isEmpty();
                 }),
                 new Lie(Promise.ANSWERED_IN_TIME, "a minute late", s -> {
                     var late = new Fact.Attempt(
-                            new Call("n1", Call.Route.HTTP, 0, 60_000_000), 1_000, List.of(new Answer.Refused("")), false);  s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late))); }), new Lie(Promise.ANSWERED_IN_TIME, "late while its node waited for a core", s -> {
+                            new Call("n1", Call.Route.HTTP, 0, 60_000_000),
+                            1_000,
+                            List.of(new Answer.Refused("")),
+                            false);
+                    s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late)));
+                }),
+                new Lie(Promise.ANSWERED_IN_TIME, "late while its node waited for a core", s -> {
                     s.add(new Fact.Starved("n1", 0, 8_000_000, 5_000_000));
                     var late = new Fact.Attempt(
                             new Call("n1", Call.Route.HTTP, 1_000_000, 6_500_000),
-                            1_000, List.of(new Answer.Refused("")), false);
+                            1_000,
+                            List.of(new Answer.Refused("")),
+                            false);
                     s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late)));
                 }),
                 new Lie(
@@ -217,101 +237,126 @@ assertThat(s.judge(folder).broken()).isEmpty();
     }
 
     private static Stream<Lie> aboutLimits() {
-return Stream.of(
-new Lie(Promise.WITHIN_LIMITS, "one over the limit", s -> commit(s, s.capped("k", 2))),
-new Lie(Promise.DECLINED_IS_TRUE, "declined with one left", s -> s.request(s.capped("k", 3), byLimit(2, 3, 2))),
-new Lie(Promise.DECLINED_IS_TRUE, "a balance that counts an uncommitted event", s -> s.request(s.capped("k", 3), byLimit(3, 3, 2))),
-new Lie(Promise.DECLINED_IS_TRUE, "a balance from before the call", s -> s.request(s.capped("k", 1), byLimit(1, 1, 1))),
-new Lie(Promise.DECLINED_IS_TRUE, "a balance from after the call", s -> {
-s.request(s.capped("k", 3), byLimit(3, 3, 3));
-commit(s, s.member("later", 1));
-}),
-new Lie(Promise.DECLINED_IS_TRUE, "the limit before the condition", s -> s.request(s.capped("k", 2, new Guard(SEAT, 0, 0)), byLimit(2, 2, 2))),
-new Lie(Promise.INVALID_IS_TRUE, "a sound limit is called malformed", s -> s.request(s.capped("k", 9), new Answer.Invalid(Answer.Reason.OTHER, ""))));
-}
+        return Stream.of(
+                new Lie(Promise.WITHIN_LIMITS, "one over the limit", s -> commit(s, s.capped("k", 2))),
+                new Lie(
+                        Promise.DECLINED_IS_TRUE,
+                        "declined with one left",
+                        s -> s.request(s.capped("k", 3), byLimit(2, 3, 2))),
+                new Lie(
+                        Promise.DECLINED_IS_TRUE,
+                        "a balance that counts an uncommitted event",
+                        s -> s.request(s.capped("k", 3), byLimit(3, 3, 2))),
+                new Lie(
+                        Promise.DECLINED_IS_TRUE,
+                        "a balance from before the call",
+                        s -> s.request(s.capped("k", 1), byLimit(1, 1, 1))),
+                new Lie(Promise.DECLINED_IS_TRUE, "a balance from after the call", s -> {
+                    s.request(s.capped("k", 3), byLimit(3, 3, 3));
+                    commit(s, s.member("later", 1));
+                }),
+                new Lie(
+                        Promise.DECLINED_IS_TRUE,
+                        "the limit before the condition",
+                        s -> s.request(s.capped("k", 2, new Guard(SEAT, 0, 0)), byLimit(2, 2, 2))),
+                new Lie(
+                        Promise.INVALID_IS_TRUE,
+                        "a sound limit is called malformed",
+                        s -> s.request(s.capped("k", 9), new Answer.Invalid(Answer.Reason.OTHER, ""))));
+    }
 
-private static Stream<Lie> aboutRules() {
-return Stream.of(
-new Lie(Promise.WITHIN_RULES, "a rule that applies late", s -> {
-s.setRule(2);
-commit(s, s.member("k", 1));
-}),
-new Lie(Promise.WITHIN_RULES, "a rule that applies later than it says", s -> {
-long start = s.now();
-commit(s, s.member("k", 1));
-var rule = new CapRule("few", "seat", false, Set.of("Sold"), Set.of(), 2);
-s.add(new Fact.RuleChange(new Call("n1", Call.Route.DIRECT, start, s.now()), "few", rule, true, 2L));
-}),
-new Lie(Promise.WITHIN_RULES, "several units counted as one", s -> {
-s.setRule(3);
-commit(s, s.member("k", 2));
-}),
-new Lie(Promise.DECLINED_IS_TRUE, "a rule that outlives its removal", s -> {
-s.setRule(2);
-s.add(new Fact.RuleChange(s.call(), "few", null, true, null));
-s.request(s.member("k", 1), byRule(2, 2, 2));
-}),
-new Lie(Promise.DECLINED_IS_TRUE, "the rule before the limit", s -> {
-s.setRule(2);
-s.request(s.capped("k", 2), byRule(2, 2, 2));
-}),
-new Lie(Promise.DECLINED_IS_TRUE, "an error for a rule with room", s -> {
-s.setRule(3);
-s.request(s.member("", 1), new Answer.RuleError("the rule few says no"));
-}),
-new Lie(Promise.RULE_LISTS_ARE_FRESH, "a forgotten rule", s -> {
-s.setRule(5);
-s.add(new Fact.RuleList(s.call(), List.of()));
-}),
-new Lie(Promise.RULE_LISTS_ARE_FRESH, "an old rule", s -> {
-CapRule old = s.setRule(5);
-s.setRule(6);
-s.add(new Fact.RuleList(s.call(), List.of(old)));
-}));
-}
+    private static Stream<Lie> aboutRules() {
+        return Stream.of(
+                new Lie(Promise.WITHIN_RULES, "a rule that applies late", s -> {
+                    s.setRule(2);
+                    commit(s, s.member("k", 1));
+                }),
+                new Lie(Promise.WITHIN_RULES, "a rule that applies later than it says", s -> {
+                    long start = s.now();
+                    commit(s, s.member("k", 1));
+                    var rule = new CapRule("few", "seat", false, Set.of("Sold"), Set.of(), 2);
+                    s.add(new Fact.RuleChange(
+                            new Call("n1", Call.Route.DIRECT, start, s.now()), "few", rule, true, 2L));
+                }),
+                new Lie(Promise.WITHIN_RULES, "several units counted as one", s -> {
+                    s.setRule(3);
+                    commit(s, s.member("k", 2));
+                }),
+                new Lie(Promise.DECLINED_IS_TRUE, "a rule that outlives its removal", s -> {
+                    s.setRule(2);
+                    s.add(new Fact.RuleChange(s.call(), "few", null, true, null));
+                    s.request(s.member("k", 1), byRule(2, 2, 2));
+                }),
+                new Lie(Promise.DECLINED_IS_TRUE, "the rule before the limit", s -> {
+                    s.setRule(2);
+                    s.request(s.capped("k", 2), byRule(2, 2, 2));
+                }),
+                new Lie(Promise.DECLINED_IS_TRUE, "an error for a rule with room", s -> {
+                    s.setRule(3);
+                    s.request(s.member("", 1), new Answer.RuleError("the rule few says no"));
+                }),
+                new Lie(Promise.RULE_LISTS_ARE_FRESH, "a forgotten rule", s -> {
+                    s.setRule(5);
+                    s.add(new Fact.RuleList(s.call(), List.of()));
+                }),
+                new Lie(Promise.RULE_LISTS_ARE_FRESH, "an old rule", s -> {
+                    CapRule old = s.setRule(5);
+                    s.setRule(6);
+                    s.add(new Fact.RuleList(s.call(), List.of(old)));
+                }));
+    }
 
-private static Stream<Lie> aboutClosedKeys() {
-var abandoned = new Answer.Declined(Answer.Ground.ABANDONED, false);
-return Stream.of(
-new Lie(Promise.DECLINED_IS_FINAL, "a declined key commits other events", s -> {
-s.request(s.capped("k", 2), byLimit(2, 2, 2));
-commit(s, s.member("k", 1));
-}),
-new Lie(Promise.DECLINED_IS_FINAL, "a repeat is judged afresh", s -> s.request(s.capped("k", 2), byLimit(2, 2, 2), byLimit(2, 2, 2))),
-new Lie(Promise.DECLINED_IS_FINAL, "a repeat gets another reason", s -> s.request(s.capped("k", 2), byLimit(2, 2, 2), again(abandoned))),
-new Lie(Promise.DECLINED_IS_FINAL, "a copy commits after abandon", s -> {
-Fact.Member late = s.member("k", 1);
-s.add(new Fact.Abandon(s.call(), "k", abandoned));
-commit(s, late);
-}),
-new Lie(Promise.DECLINED_IS_FINAL, "the condition before the closed key", s -> {
-s.add(new Fact.Abandon(s.call(), "k", abandoned));
-s.request(s.member("k", 1, new Guard(SEAT, 0, 0)), new Answer.BrokenGuard(0, 1, null));
-}),
-new Lie(Promise.DECLINED_IS_TRUE, "a refused abandon closes the key", s -> {
-s.add(new Fact.Abandon(s.call(), "k", new Answer.Refused("")));
-s.request(s.member("k", 1), again(abandoned));
-}),
-new Lie(Promise.ABANDON_IS_RIGHT, "another key's positions", s -> s.add(new Fact.Abandon(s.call(), "first", new Answer.Committed(2, 2, true)))),
-new Lie(Promise.FRESH_IS_FRESH, "a fresh look-up misses a closed key", s -> {
-s.add(new Fact.Abandon(s.call(), "k", abandoned));
-s.add(new Fact.LookUp(s.call(), FRESH, "k", 2, 0, 0, null));
-}));
-}
+    private static Stream<Lie> aboutClosedKeys() {
+        var abandoned = new Answer.Declined(Answer.Ground.ABANDONED, false);
+        return Stream.of(
+                new Lie(Promise.DECLINED_IS_FINAL, "a declined key commits other events", s -> {
+                    s.request(s.capped("k", 2), byLimit(2, 2, 2));
+                    commit(s, s.member("k", 1));
+                }),
+                new Lie(
+                        Promise.DECLINED_IS_FINAL,
+                        "a repeat is judged afresh",
+                        s -> s.request(s.capped("k", 2), byLimit(2, 2, 2), byLimit(2, 2, 2))),
+                new Lie(
+                        Promise.DECLINED_IS_FINAL,
+                        "a repeat gets another reason",
+                        s -> s.request(s.capped("k", 2), byLimit(2, 2, 2), again(abandoned))),
+                new Lie(Promise.DECLINED_IS_FINAL, "a copy commits after abandon", s -> {
+                    Fact.Member late = s.member("k", 1);
+                    s.add(new Fact.Abandon(s.call(), "k", abandoned));
+                    commit(s, late);
+                }),
+                new Lie(Promise.DECLINED_IS_FINAL, "the condition before the closed key", s -> {
+                    s.add(new Fact.Abandon(s.call(), "k", abandoned));
+                    s.request(s.member("k", 1, new Guard(SEAT, 0, 0)), new Answer.BrokenGuard(0, 1, null));
+                }),
+                new Lie(Promise.DECLINED_IS_TRUE, "a refused abandon closes the key", s -> {
+                    s.add(new Fact.Abandon(s.call(), "k", new Answer.Refused("")));
+                    s.request(s.member("k", 1), again(abandoned));
+                }),
+                new Lie(
+                        Promise.ABANDON_IS_RIGHT,
+                        "another key's positions",
+                        s -> s.add(new Fact.Abandon(s.call(), "first", new Answer.Committed(2, 2, true)))),
+                new Lie(Promise.FRESH_IS_FRESH, "a fresh look-up misses a closed key", s -> {
+                    s.add(new Fact.Abandon(s.call(), "k", abandoned));
+                    s.add(new Fact.LookUp(s.call(), FRESH, "k", 2, 0, 0, null));
+                }));
+    }
 
-private static Answer.Declined byLimit(long balance, long atMost, long position) {
-return new Answer.Declined(new Answer.Ground(0, null, null, balance, atMost, position), false);
-}
+    private static Answer.Declined byLimit(long balance, long atMost, long position) {
+        return new Answer.Declined(new Answer.Ground(0, null, null, balance, atMost, position), false);
+    }
 
-private static Answer.Declined byRule(long balance, long atMost, long position) {
-return new Answer.Declined(new Answer.Ground(null, "few", "seat", balance, atMost, position), false);
-}
+    private static Answer.Declined byRule(long balance, long atMost, long position) {
+        return new Answer.Declined(new Answer.Ground(null, "few", "seat", balance, atMost, position), false);
+    }
 
-private static Answer.Declined again(Answer.Declined first) {
-return new Answer.Declined(first.ground(), true);
-}
+    private static Answer.Declined again(Answer.Declined first) {
+        return new Answer.Declined(first.ground(), true);
+    }
 
-private static Stream<Lie> aboutReads() {
+    private static Stream<Lie> aboutReads() {
         return Stream.of(
                 new Lie(Promise.ONE_ORDER, "an event is skipped", s -> s.read(ANY, 2, 1, true, 2)),
                 new Lie(Promise.ONE_ORDER, "a head that never committed", s -> s.read(ANY, 3, 10, false, 1, 2)),

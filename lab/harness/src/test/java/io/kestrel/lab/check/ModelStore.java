@@ -2,8 +2,8 @@ package io.kestrel.lab.check;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The contract's limits, rules and closed keys in a few lines, with the mistakes that a real store could make in them. */
@@ -67,9 +67,15 @@ final class ModelStore {
                 .filter(event -> event.tags().contains(tag))
                 .mapToLong(event -> event.type().equals("Held") ? 1 : -1)
                 .sum();
-        long taken = append.labels().stream().filter(event -> event.type().equals("Held")).count();
-        long change = mistake == Mistake.SWAP_COUNTS_ONLY_WHAT_IT_TAKES && taken > 0 ? taken : 2 * taken - append.labels().size();
-        LongPredicate breaks = atMost -> change > 0 ? balance + change > atMost : change < 0 && balance + change < 0 && mistake != Mistake.BALANCE_MAY_GO_BELOW_ZERO;
+        long taken = append.labels().stream()
+                .filter(event -> event.type().equals("Held"))
+                .count();
+        long change = mistake == Mistake.SWAP_COUNTS_ONLY_WHAT_IT_TAKES && taken > 0
+                ? taken
+                : 2 * taken - append.labels().size();
+        LongPredicate breaks = atMost -> change > 0
+                ? balance + change > atMost
+                : change < 0 && balance + change < 0 && mistake != Mistake.BALANCE_MAY_GO_BELOW_ZERO;
         for (Cap cap : append.caps()) {
             if (breaks.test(cap.atMost())) return new Answer.Ground(0, null, null, balance, cap.atMost(), log.size());
         }

@@ -1,18 +1,20 @@
 package io.kestrel.lab.check;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Random traffic on a model of the store. The checker must pass the sound one, and name each mistake. */
 class ModelStoreTest {
@@ -53,7 +55,8 @@ class ModelStoreTest {
             for (int i = random.nextInt(1, 6); i > 0; i--) {
                 Fact.Member append = random.nextInt(5) == 0 && !attempts.isEmpty() ? anOldAppend() : aNewAppend();
                 var call = new Call("n1", Call.Route.DIRECT, start, start + 1);
-                attempts.computeIfAbsent(append, _ -> new ArrayList<>()).add(new Fact.Attempt(call, 1_000, List.of(store.append(append)), false));
+                attempts.computeIfAbsent(append, _ -> new ArrayList<>())
+                        .add(new Fact.Attempt(call, 1_000, List.of(store.append(append)), false));
             }
             store.commit();
             script.now();
@@ -63,7 +66,8 @@ class ModelStoreTest {
     }
 
     private void changeTheRule(ModelStore store) {
-        CapRule rule = random.nextInt(4) == 0 ? null : new CapRule("few", "lot:", true, TAKEN, RETURNED, random.nextInt(6));
+        CapRule rule =
+                random.nextInt(4) == 0 ? null : new CapRule("few", "lot:", true, TAKEN, RETURNED, random.nextInt(6));
         store.setRule(rule);
         script.add(new Fact.RuleChange(script.call(), "few", rule, true, null));
     }
@@ -75,7 +79,8 @@ class ModelStoreTest {
     private Fact.Member aNewAppend() {
         boolean limited = random.nextBoolean();
         String tag = limited ? "code" : "lot:" + random.nextInt(2);
-        List<Labels> events = Stream.generate(() -> new Labels(random.nextBoolean() ? "Held" : "Released", List.of(tag)))
+        List<Labels> events = Stream.generate(
+                        () -> new Labels(random.nextBoolean() ? "Held" : "Released", List.of(tag)))
                 .limit(random.nextInt(1, 4))
                 .toList();
         List<Cap> caps = limited ? List.of(new CapRule("", tag, false, TAKEN, RETURNED, 3).on(tag)) : List.of();

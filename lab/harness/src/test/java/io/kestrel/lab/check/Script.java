@@ -1,13 +1,12 @@
 package io.kestrel.lab.check;
 
-import java.util.Collections;
-import java.util.Set;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** A hand-made history. Time moves on with every call, so each call begins after the last has ended. */
@@ -39,20 +38,26 @@ final class Script {
 
     Fact.Member member(String key, int events, Guard... guards) {
         return new Fact.Member(
-                key, LongStream.generate(() -> ++lastDigest).limit(events).toArray(), List.of(guards), List.of(), Collections.nCopies(events, new Labels("Sold", List.of("seat"))), false); }
+                key,
+                LongStream.generate(() -> ++lastDigest).limit(events).toArray(),
+                List.of(guards),
+                List.of(),
+                Collections.nCopies(events, new Labels("Sold", List.of("seat"))),
+                false);
+    }
 
-/** One more sale of the seat, under a limit. */
-Fact.Member capped(String key, long atMost, Guard... guards) {
-Fact.Member plain = member(key, 1, guards);
-var cap = new Cap(SEAT, Filter.EVERYTHING, atMost);
-return new Fact.Member(key, plain.events(), plain.guards(), List.of(cap), plain.labels(), false);
-}
+    /** One more sale of the seat, under a limit. */
+    Fact.Member capped(String key, long atMost, Guard... guards) {
+        Fact.Member plain = member(key, 1, guards);
+        var cap = new Cap(SEAT, Filter.EVERYTHING, atMost);
+        return new Fact.Member(key, plain.events(), plain.guards(), List.of(cap), plain.labels(), false);
+    }
 
-CapRule setRule(long atMost) {
-var rule = new CapRule("few", "se", true, Set.of("Sold"), Set.of(), atMost);
-add(new Fact.RuleChange(call(), rule.name(), rule, true, null));
-return rule;
-}
+    CapRule setRule(long atMost) {
+        var rule = new CapRule("few", "se", true, Set.of("Sold"), Set.of(), atMost);
+        add(new Fact.RuleChange(call(), rule.name(), rule, true, null));
+        return rule;
+    }
 
     /** Puts the member's events in the log, and returns the answer that says so. */
     Answer.Committed commit(Fact.Member member) {

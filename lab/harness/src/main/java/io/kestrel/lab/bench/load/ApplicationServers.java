@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.load;
 
-import io.kestrel.tickets.Checks;
-
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
@@ -11,6 +9,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.tickets.BoxOffice;
+import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
 import java.time.Duration;
 import java.util.ArrayList;

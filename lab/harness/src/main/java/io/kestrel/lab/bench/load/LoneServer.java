@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.load;
 
-import io.kestrel.tickets.Checks;
-
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.lab.bench.audit.Ledger;
@@ -15,6 +13,7 @@ import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.model.Position;
+import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.TicketEvents;
 import java.time.Duration;
 import java.util.List;

@@ -1,13 +1,12 @@
 package io.kestrel.lab.bench.load;
 
-import io.kestrel.tickets.Checks;
-
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ public final class OnSale implements AutoCloseable {
         this.bed = bed;
         this.plan = plan;
         rules = plan.rules();
-if (checks == Checks.RULES) bed.setRules(rules);
+        if (checks == Checks.RULES) bed.setRules(rules);
         random = new SplittableRandom(plan.seed());
         catalogue = new Catalogue(plan, bed.idPrefix());
         int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS) + plan.crowd() + 10_000;
@@ -72,7 +71,8 @@ if (checks == Checks.RULES) bed.setRules(rules);
         return start(bed, plan, Checks.CONDITIONS);
     }
 
-    public static OnSale start(TestBed bed, OnSalePlan plan, Checks checks) { var sale = new OnSale(bed, plan, checks);
+    public static OnSale start(TestBed bed, OnSalePlan plan, Checks checks) {
+        var sale = new OnSale(bed, plan, checks);
         for (Shoppers share : sale.shoppers) share.start(nanos -> sale.rateAt(nanos) / sale.shoppers.size());
         return sale;
     }

@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.onsale;
 
-import io.kestrel.tickets.Checks;
-
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -14,6 +12,7 @@ import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
+import io.kestrel.tickets.Checks;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,10 +34,10 @@ public final class FailoverScenario implements Scenario {
 
     private final List<Fault> faults;
     private final int times;
-private final Checks checks;
+    private final Checks checks;
 
     public FailoverScenario(List<Fault> faults, int times, Checks checks) {
-this.checks = checks;
+        this.checks = checks;
         this.faults = List.copyOf(faults);
         this.times = times;
     }

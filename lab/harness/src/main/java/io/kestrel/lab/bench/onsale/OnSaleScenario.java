@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.onsale;
 
-import io.kestrel.tickets.Checks;
-
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -18,6 +16,7 @@ import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.tickets.Checks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -39,11 +38,11 @@ public final class OnSaleScenario implements Scenario {
 
     private final boolean withFloor;
     private final int dataBytes;
-private final Checks checks;
+    private final Checks checks;
 
     /** Without the floor, waits have no targets. That saves time when one version is compared with another. */
     public OnSaleScenario(boolean withFloor, int dataBytes, Checks checks) {
-this.checks = checks;
+        this.checks = checks;
         this.dataBytes = dataBytes;
 
         this.withFloor = withFloor;
@@ -76,7 +75,8 @@ this.checks = checks;
             setTargets(run, plan, phase, groups, floorMs);
             if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), 1.5));
             run.report()
-                    .figure("checks", Figures.name(checks)).figure("leader", leader)
+                    .figure("checks", Figures.name(checks))
+                    .figure("leader", leader)
                     .figure("leaderRssMiB", leaderMiB)
                     .figure("elections", status.term() - termBefore)
                     .target(Target.atMost("the leader's memory (MiB)", leaderMiB, LEADER_MIB));

@@ -1,18 +1,17 @@
 package io.kestrel.lab.bench.peers;
 
-import io.kestrel.sequencer.turns.Attempt;
-
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Meter;
-import io.kestrel.lab.umadb.DCBGrpc;
-import io.kestrel.lab.umadb.UmaWire.*;
 import io.kestrel.lab.bench.spread.Peer;
 import io.kestrel.lab.bench.spread.Purchase;
 import io.kestrel.lab.bench.spread.Shop;
+import io.kestrel.lab.umadb.DCBGrpc;
+import io.kestrel.lab.umadb.UmaWire.*;
 import io.kestrel.model.Keys;
+import io.kestrel.sequencer.turns.Attempt;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

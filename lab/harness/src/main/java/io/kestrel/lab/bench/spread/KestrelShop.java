@@ -1,9 +1,8 @@
 package io.kestrel.lab.bench.spread;
 
-import io.kestrel.tickets.Checks;
-
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.load.ApplicationServers;
+import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;

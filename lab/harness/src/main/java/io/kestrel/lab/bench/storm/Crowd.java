@@ -9,7 +9,6 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
 import io.kestrel.tickets.Booking;
 import io.kestrel.tickets.BoxOffice;
-import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
@@ -80,8 +79,7 @@ final class Crowd {
             long acknowledgedBefore = ledger.highestAcknowledged();
             var outcome = manner == Manner.NAIVE
                     ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
-                    : new BoxOffice(server, rules, manner.checks)
-                            .sell(order);
+                    : new BoxOffice(server, rules, manner.checks).sell(order);
             outcome.whenComplete((answer, failure) -> {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
                 else record(buyer, answer, System.nanoTime() - openingNanos, acknowledgedBefore);

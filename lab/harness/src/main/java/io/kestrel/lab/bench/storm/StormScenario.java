@@ -1,7 +1,5 @@
 package io.kestrel.lab.bench.storm;
 
-import io.kestrel.tickets.Checks;
-
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
@@ -19,6 +17,7 @@ import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
 import io.kestrel.model.Data;
+import io.kestrel.tickets.Checks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -105,7 +104,8 @@ public final class StormScenario implements Scenario {
         report.figure("committedPerSecond", committedPerSecond)
                 .figure("coresPer100k", Figures.coresPer100k(during.cores(), committedPerSecond))
                 .figure("allAnsweredSeconds", tally.allAnsweredSeconds())
-                .figure("checks", Figures.name(manner.checks)).figure("sold", tally.sold())
+                .figure("checks", Figures.name(manner.checks))
+                .figure("sold", tally.sold())
                 .figure("attemptsPerSale", tally.attemptsPerSale())
                 .figure("conflicts", tally.conflicts())
                 .figure("servedInOrder", tally.servedInOrder())

@@ -1,21 +1,20 @@
 package io.kestrel.lab.torture.load;
 
 import io.kestrel.lab.check.Answer;
-import io.kestrel.model.Append;
-import io.kestrel.model.Event;
-import io.kestrel.model.RuleChange;
-
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -152,41 +151,50 @@ final class Calls {
                     result.head().value(),
                     found == null ? 0 : found.first().value(),
                     found == null ? 0 : found.last().value(),
-result.declined() == null ? null : Facts.ground(result.declined())));
+                    result.declined() == null ? null : Facts.ground(result.declined())));
         });
     }
 
     /** One attempt, through any door. */
-void abandon(String key, Dice dice) {
-Door door = doors.any(dice);
-long start = history.now();
-Answer answer = Facts.answer(door.abandon(key, timeout(dice)));
-history.record(new Fact.Abandon(new Call(door.node(), door.route(), start, history.now()), key, answer));
-}
+    void abandon(String key, Dice dice) {
+        Door door = doors.any(dice);
+        long start = history.now();
+        Answer answer = Facts.answer(door.abandon(key, timeout(dice)));
+        history.record(new Fact.Abandon(new Call(door.node(), door.route(), start, history.now()), key, answer));
+    }
 
-/** One call that leaves the key to the node, as a client of another store would. Nobody can settle it. */
-void sendWithoutKey(List<Event> events, Dice dice) {
-KeylessDoor door = doors.anyKeyless(dice);
-long start = history.now();
-Answer answer = door.append().apply(events);
-var attempt = new Fact.Attempt(new Call(door.node(), door.route(), start, history.now()), KeylessDoor.TIMEOUT.toMillis(), List.of(answer), true);
-Fact.Member member = Facts.member(Append.of(events).withKey(""), attempt.answers(), false);
-history.record(new Fact.Request(List.of(), List.of(member), List.of(attempt)));
-if (answer instanceof Answer.Committed committed) saw(Position.of(committed.last()));
-}
+    /** One call that leaves the key to the node, as a client of another store would. Nobody can settle it. */
+    void sendWithoutKey(List<Event> events, Dice dice) {
+        KeylessDoor door = doors.anyKeyless(dice);
+        long start = history.now();
+        Answer answer = door.append().apply(events);
+        var attempt = new Fact.Attempt(
+                new Call(door.node(), door.route(), start, history.now()),
+                KeylessDoor.TIMEOUT.toMillis(),
+                List.of(answer),
+                true);
+        Fact.Member member = Facts.member(Append.of(events).withKey(""), attempt.answers(), false);
+        history.record(new Fact.Request(List.of(), List.of(member), List.of(attempt)));
+        if (answer instanceof Answer.Committed committed) saw(Position.of(committed.last()));
+    }
 
-/** One attempt. Empty unless it was acknowledged, with the position after which the change holds. */
-Optional<Position> attempt(RuleChange change, Dice dice) {
-RuleDoor door = doors.anyForRules(dice);
-return ask(door.node(), door.route(), () -> door.change(change, timeout(dice)), (_, _) -> {});
-}
+    /** One attempt. Empty unless it was acknowledged, with the position after which the change holds. */
+    Optional<Position> attempt(RuleChange change, Dice dice) {
+        RuleDoor door = doors.anyForRules(dice);
+        return ask(door.node(), door.route(), () -> door.change(change, timeout(dice)), (_, _) -> {});
+    }
 
-void listRules(Dice dice) {
-RuleDoor door = doors.anyForRules(dice);
-ask(door.node(), door.route(), () -> door.rules(TIMEOUT), (call, rules) -> history.record(new Fact.RuleList(call, rules.stream().map(Facts::rule).toList())));
-}
+    void listRules(Dice dice) {
+        RuleDoor door = doors.anyForRules(dice);
+        ask(
+                door.node(),
+                door.route(),
+                () -> door.rules(TIMEOUT),
+                (call, rules) -> history.record(
+                        new Fact.RuleList(call, rules.stream().map(Facts::rule).toList())));
+    }
 
-void askForStatus(DirectDoor door) {
+    void askForStatus(DirectDoor door) {
         ask(door, () -> door.handle().status(TIMEOUT).join(), (call, status) -> {
             if (status.ready())
                 history.record(new Fact.Ready(call, status.head().value(), String.valueOf(status.history())));
@@ -206,18 +214,17 @@ void askForStatus(DirectDoor door) {
     }
 
     private <T> Optional<T> ask(Door door, Supplier<T> question, BiConsumer<Call, T> recorder) {
-return ask(door.node(), door.route(), question, recorder);
-}
+        return ask(door.node(), door.route(), question, recorder);
+    }
 
-private <T> Optional<T> ask(String node, Call.Route route, Supplier<T> question, BiConsumer<Call, T> recorder) {
+    private <T> Optional<T> ask(String node, Call.Route route, Supplier<T> question, BiConsumer<Call, T> recorder) {
         long start = history.now();
         T answer;
         try {
             answer = question.get();
         } catch (CompletionException | UnavailableException | InvalidRequestException | UncheckedIOException e) {
             Throwable cause = Causes.unwrap(e);
-            history.record(
-                    new Fact.Unanswered(new Call(node, route, start, history.now()), cause.toString()));
+            history.record(new Fact.Unanswered(new Call(node, route, start, history.now()), cause.toString()));
             if (cause instanceof InvalidRequestException) {
                 history.observe(Promise.INVALID_IS_TRUE, false, node + " called a question invalid: " + cause);
             }

@@ -31,11 +31,12 @@ record ClientDoor(KestrelClient client) implements Door {
     }
 
     @Override
-public AppendResult abandon(String key, Duration timeout) {
-return client.withTimeout(timeout).abandon(key);
-}
+    public AppendResult abandon(String key, Duration timeout) {
+        return client.withTimeout(timeout).abandon(key);
+    }
 
-@Override public ReadResult read(Read read, Duration timeout) {
+    @Override
+    public ReadResult read(Read read, Duration timeout) {
         return client.withTimeout(timeout).read(read);
     }
 

@@ -26,11 +26,12 @@ record DirectDoor(String node, NodeHandle handle) implements Door {
     }
 
     @Override
-public AppendResult abandon(String key, Duration timeout) {
-return handle.abandon(key, timeout).join();
-}
+    public AppendResult abandon(String key, Duration timeout) {
+        return handle.abandon(key, timeout).join();
+    }
 
-@Override public ReadResult read(Read read, Duration timeout) {
+    @Override
+    public ReadResult read(Read read, Duration timeout) {
         return handle.read(read, timeout).join();
     }
 

@@ -28,7 +28,7 @@ interface Door {
 
     AppendResult abandon(String key, Duration timeout);
 
-ReadResult read(Read read, Duration timeout);
+    ReadResult read(Read read, Duration timeout);
 
     KeyLookup lookUp(String key, Consistency consistency, Duration timeout);
 

@@ -19,8 +19,8 @@ final class Doors implements AutoCloseable {
     private final ClientRuntime runtime;
     private final Map<String, List<DirectDoor>> direct = new ConcurrentHashMap<>();
     private final Map<String, Target> targets = new ConcurrentHashMap<>();
-private final Map<String, UnaryDoor> unary = new ConcurrentHashMap<>();
-private final List<ClientDoor> clients = new ArrayList<>();
+    private final Map<String, UnaryDoor> unary = new ConcurrentHashMap<>();
+    private final List<ClientDoor> clients = new ArrayList<>();
     private volatile List<HttpDoor> http = List.of();
 
     Doors(List<Target> targets, Keyring keys, int threads) {
@@ -36,7 +36,7 @@ private final List<ClientDoor> clients = new ArrayList<>();
     }
 
     synchronized void add(Target target) {
-targets.put(target.id(), target);
+        targets.put(target.id(), target);
         direct.put(
                 target.id(),
                 Stream.generate(() -> new DirectDoor(target.id(), NodeHandle.open(runtime, target.grpc(), keys.grpc())))
@@ -80,24 +80,26 @@ targets.put(target.id(), target);
     }
 
     RuleDoor anyForRules(Dice dice) {
-return dice.percent(60) ? anyUnary(dice) : dice.oneOf(http);
-}
+        return dice.percent(60) ? anyUnary(dice) : dice.oneOf(http);
+    }
 
-KeylessDoor anyKeyless(Dice dice) {
-return switch (dice.below(4)) {
-case 0 -> anyUnary(dice).keyless();
-case 1 -> anyUnary(dice).asUmaDb();
-case 2 -> dice.oneOf(http).keyless();
-default -> dice.oneOf(http).asDcbSuite();
-};
-}
+    KeylessDoor anyKeyless(Dice dice) {
+        return switch (dice.below(4)) {
+            case 0 -> anyUnary(dice).keyless();
+            case 1 -> anyUnary(dice).asUmaDb();
+            case 2 -> dice.oneOf(http).keyless();
+            default -> dice.oneOf(http).asDcbSuite();
+        };
+    }
 
-private UnaryDoor anyUnary(Dice dice) {
-return unary.computeIfAbsent(dice.oneOf(http).node(), node -> new UnaryDoor(Objects.requireNonNull(targets.get(node)), keys));
-}
+    private UnaryDoor anyUnary(Dice dice) {
+        return unary.computeIfAbsent(
+                dice.oneOf(http).node(), node -> new UnaryDoor(Objects.requireNonNull(targets.get(node)), keys));
+    }
 
-@Override public void close() {
-unary.values().forEach(UnaryDoor::close);
+    @Override
+    public void close() {
+        unary.values().forEach(UnaryDoor::close);
         clients.forEach(door -> door.client().close());
         direct.values().forEach(doors -> doors.forEach(door -> door.handle().close()));
         http.forEach(HttpDoor::closeIdleConnections);

@@ -1,7 +1,5 @@
 package io.kestrel.lab.torture.load;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import io.kestrel.lab.check.Answer;
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
@@ -12,6 +10,7 @@ import io.kestrel.model.Group;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     private final Group group;
     private final int committedEarlier;
-private final AtomicBoolean markNextAttempt = new AtomicBoolean();
+    private final AtomicBoolean markNextAttempt = new AtomicBoolean();
     private final List<Fact.Attempt> attempts = new CopyOnWriteArrayList<>();
     private volatile @Nullable AppendResult outcome;
 
@@ -34,13 +33,13 @@ private final AtomicBoolean markNextAttempt = new AtomicBoolean();
     }
 
     /** Its first attempt says that the key was never sent before. That must be the only one until it has ended. */
-static Exchange neverSent(Append append) {
-var exchange = new Exchange(append);
-exchange.markNextAttempt.set(true);
-return exchange;
-}
+    static Exchange neverSent(Append append) {
+        var exchange = new Exchange(append);
+        exchange.markNextAttempt.set(true);
+        return exchange;
+    }
 
-Group group() {
+    Group group() {
         return group;
     }
 
@@ -53,9 +52,9 @@ Group group() {
     List<AppendResult> attempt(Door door, Duration timeout, HistoryWriter history) {
         var append = door.prepareToAppend();
         boolean marked = markNextAttempt.getAndSet(false);
-Group sent = marked ? Group.of(group.members().getFirst().withNeverSent(true)) : group;
-long start = history.now();
-List<AppendResult> results = append.apply(sent, timeout);
+        Group sent = marked ? Group.of(group.members().getFirst().withNeverSent(true)) : group;
+        long start = history.now();
+        List<AppendResult> results = append.apply(sent, timeout);
         var call = new Call(door.node(), door.route(), start, history.now());
         List<Answer> answers = results.stream().map(Facts::answer).toList();
         attempts.add(new Fact.Attempt(call, timeout.toMillis(), answers, marked));
@@ -77,7 +76,12 @@ List<AppendResult> results = append.apply(sent, timeout);
 
     Fact.Request toFact() {
         List<Fact.Member> members = IntStream.range(0, group.members().size())
-                .mapToObj(member -> Facts.member(group.members().get(member), attempts.stream().map(attempt -> attempt.answers().get(member)).toList(), member == committedEarlier))
+                .mapToObj(member -> Facts.member(
+                        group.members().get(member),
+                        attempts.stream()
+                                .map(attempt -> attempt.answers().get(member))
+                                .toList(),
+                        member == committedEarlier))
                 .toList();
         return new Fact.Request(Facts.guards(group.shared()), members, List.copyOf(attempts));
     }

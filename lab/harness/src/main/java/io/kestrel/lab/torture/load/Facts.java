@@ -1,16 +1,13 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.Answer;
 import io.kestrel.lab.check.Cap;
 import io.kestrel.lab.check.CapRule;
-import io.kestrel.lab.check.Labels;
-import io.kestrel.model.Rule;
-import java.util.Set;
-
-import io.kestrel.lab.check.Answer;
 import io.kestrel.lab.check.Digests;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.Filter;
 import io.kestrel.lab.check.Guard;
+import io.kestrel.lab.check.Labels;
 import io.kestrel.lab.check.Seen;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -20,9 +17,11 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.util.List;
+import java.util.Set;
 
 /** Translates from the store's model into the checker's. */
 final class Facts {
@@ -41,16 +40,32 @@ final class Facts {
     }
 
     static CapRule rule(Rule rule) {
-return new CapRule(rule.name(), rule.tag(), rule.isPrefix(), Set.copyOf(rule.taken()), Set.copyOf(rule.returned()), rule.atMost());
-}
+        return new CapRule(
+                rule.name(),
+                rule.tag(),
+                rule.isPrefix(),
+                Set.copyOf(rule.taken()),
+                Set.copyOf(rule.returned()),
+                rule.atMost());
+    }
 
-/** @param answers all that it got. The checker finds a committed event's labels in the log, and a conflict needs none. */
-static Fact.Member member(Append append, List<Answer> answers, boolean committedEarlier) {
+    /** @param answers all that it got. The checker finds a committed event's labels in the log, and a conflict needs none. */
+    static Fact.Member member(Append append, List<Answer> answers, boolean committedEarlier) {
         long[] events = append.events().stream().mapToLong(Facts::digest).toArray();
-        List<Cap> caps = append.limits().stream().map(limit -> new Cap(filter(limit.taken()), filter(limit.returned()), limit.atMost())).toList();
-boolean plain = caps.isEmpty() && answers.stream().allMatch(answer -> answer instanceof Answer.Committed || answer instanceof Answer.BrokenGuard || answer instanceof Answer.Refused);
-List<Labels> labels = plain ? List.of() : append.events().stream().map(event -> new Labels(event.type(), event.tags())).toList();
-return new Fact.Member(append.key(), events, guards(append.condition()), caps, labels, committedEarlier);
+        List<Cap> caps = append.limits().stream()
+                .map(limit -> new Cap(filter(limit.taken()), filter(limit.returned()), limit.atMost()))
+                .toList();
+        boolean plain = caps.isEmpty()
+                && answers.stream()
+                        .allMatch(answer -> answer instanceof Answer.Committed
+                                || answer instanceof Answer.BrokenGuard
+                                || answer instanceof Answer.Refused);
+        List<Labels> labels = plain
+                ? List.of()
+                : append.events().stream()
+                        .map(event -> new Labels(event.type(), event.tags()))
+                        .toList();
+        return new Fact.Member(append.key(), events, guards(append.condition()), caps, labels, committedEarlier);
     }
 
     static Fact.Logged logged(StoredEvent stored) {
@@ -96,15 +111,17 @@ return new Fact.Member(append.key(), events, guards(append.condition()), caps, l
     }
 
     static Answer.Ground ground(AppendResult.Declined declined) {
-long position = declined.position().value();
-return switch (declined.reason()) {
-case AppendResult.BrokenLimit(int limit, String tag, long balance, long atMost) -> new Answer.Ground(limit, null, tag, balance, atMost, position);
-case AppendResult.BrokenRule(String rule, String tag, long balance, long atMost) -> new Answer.Ground(null, rule, tag, balance, atMost, position);
-case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
-};
-}
+        long position = declined.position().value();
+        return switch (declined.reason()) {
+            case AppendResult.BrokenLimit(int limit, String tag, long balance, long atMost) ->
+                new Answer.Ground(limit, null, tag, balance, atMost, position);
+            case AppendResult.BrokenRule(String rule, String tag, long balance, long atMost) ->
+                new Answer.Ground(null, rule, tag, balance, atMost, position);
+            case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
+        };
+    }
 
-private static Answer conflict(AppendResult.Conflict conflict) {
+    private static Answer conflict(AppendResult.Conflict conflict) {
         AppendResult.Missed missed = conflict.missed();
         return switch (conflict.cause()) {
             case AppendResult.FailedMember(int member) -> new Answer.FailedMember(member);

@@ -1,11 +1,7 @@
 package io.kestrel.lab.torture.load;
 
-import io.kestrel.lab.check.Answer;
-import java.util.Map;
-import io.kestrel.model.Rule;
-import io.kestrel.model.RuleChange;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.lab.check.Answer;
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.http.HttpBodies;
 import io.kestrel.model.AppendResult;
@@ -17,6 +13,8 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -86,71 +85,82 @@ final class HttpDoor implements Door, RuleDoor {
                     .valueStream()
                     .map(HttpBodies::toAppendResult)
                     .toList();
-        } catch (IOException e) { return group.answerAll(toResult(e)); } }
+        } catch (IOException e) {
+            return group.answerAll(toResult(e));
+        }
+    }
 
-@Override
-public AppendResult abandon(String key, Duration timeout) {
-try {
-return HttpBodies.toAppendResult(post(awaitTurn(), "abandon", Map.of("key", key), timeout));
-} catch (IOException e) {
-return toResult(e);
-}
-}
+    @Override
+    public AppendResult abandon(String key, Duration timeout) {
+        try {
+            return HttpBodies.toAppendResult(post(awaitTurn(), "abandon", Map.of("key", key), timeout));
+        } catch (IOException e) {
+            return toResult(e);
+        }
+    }
 
-KeylessDoor keyless() {
-return keyless(Call.Route.HTTP, "/v1/append", (answer, _) -> Facts.answer(HttpBodies.toAppendResult(answer)));
-}
+    KeylessDoor keyless() {
+        return keyless(Call.Route.HTTP, "/v1/append", (answer, _) -> Facts.answer(HttpBodies.toAppendResult(answer)));
+    }
 
-KeylessDoor asDcbSuite() {
-return keyless(Call.Route.DCB, "/dcb/append", HttpDoor::toDcbAnswer);
-}
+    KeylessDoor asDcbSuite() {
+        return keyless(Call.Route.DCB, "/dcb/append", HttpDoor::toDcbAnswer);
+    }
 
-private KeylessDoor keyless(Call.Route route, String path, BiFunction<JsonNode, Integer, Answer> toAnswer) {
-Source source = awaitTurn();
-return new KeylessDoor(node, route, events -> {
-try {
-byte[] body = HttpBodies.JSON.writeValueAsBytes(HttpBodies.events(events));
-return toAnswer.apply(send(source, "POST", path, body, KeylessDoor.TIMEOUT), events.size());
-} catch (IOException e) {
-return Facts.answer(toResult(e));
-}
-});
-}
+    private KeylessDoor keyless(Call.Route route, String path, BiFunction<JsonNode, Integer, Answer> toAnswer) {
+        Source source = awaitTurn();
+        return new KeylessDoor(node, route, events -> {
+            try {
+                byte[] body = HttpBodies.JSON.writeValueAsBytes(HttpBodies.events(events));
+                return toAnswer.apply(send(source, "POST", path, body, KeylessDoor.TIMEOUT), events.size());
+            } catch (IOException e) {
+                return Facts.answer(toResult(e));
+            }
+        });
+    }
 
-@Override
-public Position change(RuleChange change, Duration timeout) {
-String target = target("rules/" + change.name(), "", timeout);
-String key = "Idempotency-Key: " + change.key() + "\r\n";
-try {
-Rule rule = change.rule();
-byte[] body = rule == null ? new byte[0] : HttpBodies.JSON.writeValueAsBytes(HttpBodies.rule(rule));
-return HttpBodies.position(requireSuccess(send(awaitTurn(), rule == null ? "DELETE" : "PUT", target, key, body, timeout)), "position");
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    @Override
+    public Position change(RuleChange change, Duration timeout) {
+        String target = target("rules/" + change.name(), "", timeout);
+        String key = "Idempotency-Key: " + change.key() + "\r\n";
+        try {
+            Rule rule = change.rule();
+            byte[] body = rule == null ? new byte[0] : HttpBodies.JSON.writeValueAsBytes(HttpBodies.rule(rule));
+            return HttpBodies.position(
+                    requireSuccess(send(awaitTurn(), rule == null ? "DELETE" : "PUT", target, key, body, timeout)),
+                    "position");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-@Override
-public List<Rule> rules(Duration timeout) {
-try {
-return requireSuccess(send(awaitTurn(), "GET", target("rules", "", timeout), new byte[0], timeout)).get("rules").valueStream().map(HttpBodies::toRule).toList();
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    @Override
+    public List<Rule> rules(Duration timeout) {
+        try {
+            return requireSuccess(send(awaitTurn(), "GET", target("rules", "", timeout), new byte[0], timeout))
+                    .get("rules")
+                    .valueStream()
+                    .map(HttpBodies::toRule)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-/** For an append with no condition, so the checker finds a failed one false. */
-private static Answer toDcbAnswer(JsonNode answer, int events) {
-if (answer.has("error")) return Facts.answer(HttpBodies.toAppendResult(answer));
-if (answer.required("appendConditionFailed").asBoolean()) return new Answer.BrokenGuard(0, 0, null);
-long last = HttpBodies.position(answer, "position").value();
-return new Answer.Committed(last - events + 1, last, false);
-}
+    /** For an append with no condition, so the checker finds a failed one false. */
+    private static Answer toDcbAnswer(JsonNode answer, int events) {
+        if (answer.has("error")) return Facts.answer(HttpBodies.toAppendResult(answer));
+        if (answer.required("appendConditionFailed").asBoolean()) return new Answer.BrokenGuard(0, 0, null);
+        long last = HttpBodies.position(answer, "position").value();
+        return new Answer.Committed(last - events + 1, last, false);
+    }
 
-private static AppendResult toResult(IOException failure) {
-boolean neverSent = failure instanceof ConnectException;
-return neverSent ? new AppendResult.Refused(failure.toString(), Duration.ZERO) : new AppendResult.Unknown(failure.toString());
-}
+    private static AppendResult toResult(IOException failure) {
+        boolean neverSent = failure instanceof ConnectException;
+        return neverSent
+                ? new AppendResult.Refused(failure.toString(), Duration.ZERO)
+                : new AppendResult.Unknown(failure.toString());
+    }
 
     @Override
     public ReadResult read(Read read, Duration timeout) {
@@ -171,7 +181,7 @@ return neverSent ? new AppendResult.Refused(failure.toString(), Duration.ZERO) :
             return new KeyLookup(
                     HttpBodies.position(answer, "head"),
                     answer.get("committed").asBoolean() ? HttpBodies.toCommitted(answer) : null,
-answer.has("declined") ? HttpBodies.toDeclined(answer.get("declined")) : null);
+                    answer.has("declined") ? HttpBodies.toDeclined(answer.get("declined")) : null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -202,11 +212,12 @@ answer.has("declined") ? HttpBodies.toDeclined(answer.get("declined")) : null);
 
     private JsonNode send(Source source, String method, String target, byte[] body, Duration timeout)
             throws IOException {
-return send(source, method, target, "", body, timeout);
-}
+        return send(source, method, target, "", body, timeout);
+    }
 
-private JsonNode send(Source source, String method, String target, String headers, byte[] body, Duration timeout) throws IOException {
-Duration patience = timeout.plus(OVERTIME);
+    private JsonNode send(Source source, String method, String target, String headers, byte[] body, Duration timeout)
+            throws IOException {
+        Duration patience = timeout.plus(OVERTIME);
         HttpLine line = source.line(patience);
         try {
             JsonNode answer = HttpBodies.JSON.readTree(line.ask(method, target, headers, body, patience));

@@ -50,7 +50,8 @@ final class HttpLine implements Closeable {
 
     /** Sends the request once, and returns the body of the answer, whatever its status. */
     byte[] ask(String method, String target, String moreHeaders, byte[] body, Duration patience) throws IOException {
-        String head = method + " " + target + " HTTP/1.1\r\n" + headers + moreHeaders + "Content-Length: " + body.length + "\r\n\r\n";
+        String head = method + " " + target + " HTTP/1.1\r\n" + headers + moreHeaders + "Content-Length: " + body.length
+                + "\r\n\r\n";
         var request = new ByteArrayOutputStream(head.length() + body.length);
         request.writeBytes(head.getBytes(StandardCharsets.US_ASCII));
         request.writeBytes(body);

@@ -1,23 +1,22 @@
 package io.kestrel.lab.torture.load;
 
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-
+import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.MetadataUtils;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.client.Credentials;
 import io.kestrel.gateway.access.Grant;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.TlsChannelCredentials;
-import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.nio.file.Path;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +25,10 @@ public final class Keyring {
     private final Credentials grpc;
     private final HttpClient http;
     private final @Nullable String token;
-private final @Nullable Path authority;
+    private final @Nullable Path authority;
 
     private Keyring(Credentials grpc, HttpClient.Builder http, @Nullable String token, @Nullable Path authority) {
-this.authority = authority;
+        this.authority = authority;
         this.grpc = grpc;
         this.http = http.version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -46,7 +45,8 @@ this.authority = authority;
         return new Keyring(
                 secrets.credentials(Grant.ADMIN),
                 HttpClient.newBuilder().sslContext(secrets.trust()),
-                secrets.secret(Grant.ADMIN), secrets.authority());
+                secrets.secret(Grant.ADMIN),
+                secrets.authority());
     }
 
     Credentials grpc() {
@@ -54,19 +54,28 @@ this.authority = authority;
     }
 
     /** A stock gRPC client that never repeats a call by itself. */
-ManagedChannel channel(String address) {
-if (authority == null) return Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).disableRetry().build();
-var headers = new Metadata();
-headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
-try {
-return Grpc.newChannelBuilder(address, TlsChannelCredentials.newBuilder().trustManager(authority.toFile()).build())
-.disableRetry().intercept(MetadataUtils.newAttachHeadersInterceptor(headers)).build();
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    ManagedChannel channel(String address) {
+        if (authority == null)
+            return Grpc.newChannelBuilder(address, InsecureChannelCredentials.create())
+                    .disableRetry()
+                    .build();
+        var headers = new Metadata();
+        headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
+        try {
+            return Grpc.newChannelBuilder(
+                            address,
+                            TlsChannelCredentials.newBuilder()
+                                    .trustManager(authority.toFile())
+                                    .build())
+                    .disableRetry()
+                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-HttpClient http() {
+    HttpClient http() {
         return http;
     }
 

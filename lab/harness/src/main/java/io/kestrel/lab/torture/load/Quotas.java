@@ -1,26 +1,26 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.model.Append;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import io.kestrel.model.Clause;
-import java.util.concurrent.CompletableFuture;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
-import java.util.function.Function;
 import io.kestrel.model.Group;
-import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
-import java.util.List;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -54,18 +54,22 @@ final class Quotas {
         this.readers = readers;
         limited = words.unique("quota:") + ":";
         ruled = words.unique("lot:") + ":";
-        keepers = Stream.generate(() -> new RuleKeeper(doors, calls, words, history, ruled)).limit(KEEPERS).toList();
+        keepers = Stream.generate(() -> new RuleKeeper(doors, calls, words, history, ruled))
+                .limit(KEEPERS)
+                .toList();
     }
 
     /** The work of the admins, each of which lasts as long as the run. */
     List<Runnable> admins(BooleanSupplier running, Dice source) {
         List<Runnable> admins = new ArrayList<>();
         Dice first = source.split();
-        var standing = new Rule(words.unique("standing-") + "-few", ruled, true, List.of("Sold"), List.of("Refunded"), 4);
+        var standing =
+                new Rule(words.unique("standing-") + "-few", ruled, true, List.of("Sold"), List.of("Refunded"), 4);
         admins.add(() -> keepers.getFirst().apply(RuleChange.set(standing), first));
         for (RuleKeeper keeper : keepers) {
             Dice dice = source.split();
-            admins.add(() -> keeper.run(running, tag -> send(words.append(dice, order(dice, List.of(tag))), dice), dice));
+            admins.add(() ->
+                    keeper.run(running, tag -> send(words.append(dice, order(dice, List.of(tag))), dice), dice));
         }
         return admins;
     }
@@ -85,8 +89,11 @@ final class Quotas {
 
     /** One or two tags, of which some have limits, some rules and some both. A few have a condition too. */
     private Append anyAppend(Dice dice) {
-        List<String> tags = dice.several(1, dice.percent(70) ? 1 : 2, () -> dice.percent(50) ? limitedTag(dice) : ruledTag(dice))
-                .stream().distinct().toList();
+        List<String> tags = dice
+                .several(1, dice.percent(70) ? 1 : 2, () -> dice.percent(50) ? limitedTag(dice) : ruledTag(dice))
+                .stream()
+                .distinct()
+                .toList();
         List<Event> events = order(dice, tags);
         List<Limit> limits = tags.stream()
                 .filter(tag -> tag.startsWith(limited) || dice.percent(20))
@@ -94,18 +101,21 @@ final class Quotas {
                 .toList();
         Append append = words.append(dice, events).within(limits);
         if (dice.percent(85)) return append;
-        return append.onlyIf(new Clause(Query.tagged(tags.getFirst()), Position.of(calls.highestSeen()), dice.below(2)));
+        return append.onlyIf(
+                new Clause(Query.tagged(tags.getFirst()), Position.of(calls.highestSeen()), dice.below(2)));
     }
 
     /** Balances of the tags that every other errand writes, and that reach from the window into the index's files. */
     private void limitALongHistory(Dice dice) {
         List<String> tags = dice.several(1, dice.percent(70) ? 1 : 2, () -> words.anyTag(dice));
-        Query taken = new Query(List.of(new Query.Item(List.of("Held", "Used"), tags), new Query.Item(List.of("Viewed"), tags.subList(0, 1))));
+        Query taken = new Query(List.of(
+                new Query.Item(List.of("Held", "Used"), tags), new Query.Item(List.of("Viewed"), tags.subList(0, 1))));
         Query returned = Query.of(new Query.Item(List.of("Released"), tags));
         Read counts = Read.of(Selection.count(taken), Selection.count(returned)).with(readers.consistency(dice));
         calls.read(counts, dice).ifPresent(read -> {
             boolean comesBack = dice.percent(70);
-            long balance = read.first().count() - (comesBack ? read.matches().get(1).count() : 0);
+            long balance =
+                    read.first().count() - (comesBack ? read.matches().get(1).count() : 0);
             List<Event> events = dice.several(1, 3, () -> words.event(dice, "Held", tags));
             Limit limit = Limit.atMost(Math.max(0, balance + events.size() + dice.between(-1, 2)), taken);
             send(words.append(dice, events).within(comesBack ? limit.less(returned) : limit), dice);
@@ -122,8 +132,9 @@ final class Quotas {
         boolean byRule = dice.percent(50);
         String tag = words.unique(byRule ? ruled : limited);
         List<Limit> limits = byRule ? List.of() : List.of(limitOn(tag, 4, dice));
-        BiFunction<String, Integer, Append> units = (type, count) ->
-                words.append(dice, dice.several(count, count, () -> words.event(dice, type, List.of(tag)))).within(limits);
+        BiFunction<String, Integer, Append> units = (type, count) -> words.append(
+                        dice, dice.several(count, count, () -> words.event(dice, type, List.of(tag))))
+                .within(limits);
         send(units.apply("Sold", 4), dice);
         Append late = units.apply("Sold", 1);
         var exchange = new Exchange(late);
@@ -146,7 +157,11 @@ final class Quotas {
 
     private void sendWithoutKey(Dice dice) {
         List<Event> events = order(dice, List.of(ruledTag(dice)));
-        calls.sendWithoutKey(events.stream().map(event -> Event.of(event.type(), event.tags(), event.data())).toList(), dice);
+        calls.sendWithoutKey(
+                events.stream()
+                        .map(event -> Event.of(event.type(), event.tags(), event.data()))
+                        .toList(),
+                dice);
     }
 
     /** Either may win. Whichever does, both must say so. */
@@ -179,17 +194,20 @@ final class Quotas {
     /** Takes some units, gives some back, or swaps. */
     private List<Event> order(Dice dice, List<String> tags) {
         int kind = dice.below(10);
-        Function<List<String>, List<Event>> units = types ->
-                dice.several(1, dice.percent(60) ? 1 : 3, () -> words.event(dice, dice.oneOf(types), tags));
+        Function<List<String>, List<Event>> units =
+                types -> dice.several(1, dice.percent(60) ? 1 : 3, () -> words.event(dice, dice.oneOf(types), tags));
         if (kind < 8) return units.apply(kind < 5 ? TAKING : RETURNING);
-        return dice.shuffled(Stream.concat(units.apply(TAKING).stream(), units.apply(RETURNING).stream()).toList());
+        return dice.shuffled(Stream.concat(units.apply(TAKING).stream(), units.apply(RETURNING).stream())
+                .toList());
     }
 
     /** The same balance, written as one item or as several. */
     private static Limit limitOn(String tag, long atMost, Dice dice) {
         Function<List<String>, Query> query = types -> dice.percent(70)
                 ? Query.of(new Query.Item(types, List.of(tag)))
-                : new Query(types.stream().map(type -> new Query.Item(List.of(type), List.of(tag))).toList());
+                : new Query(types.stream()
+                        .map(type -> new Query.Item(List.of(type), List.of(tag)))
+                        .toList());
         return Limit.atMost(atMost, query.apply(TAKING)).less(query.apply(RETURNING));
     }
 

@@ -1,19 +1,19 @@
 package io.kestrel.lab.torture.load;
 
-import io.kestrel.lab.check.Call;
 import io.kestrel.client.Admin;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An admin who keeps changing one rule on a few tags, and appends on them straight after each change. Now and then it
@@ -50,7 +50,8 @@ final class RuleKeeper {
         while (running.getAsBoolean()) {
             boolean last = dice.percent(10);
             String name = "keep-" + lot + "-few";
-            RuleChange change = last || dice.percent(15) ? RuleChange.remove(name) : RuleChange.set(anyRule(name, dice));
+            RuleChange change =
+                    last || dice.percent(15) ? RuleChange.remove(name) : RuleChange.set(anyRule(name, dice));
             boolean known;
             if (dice.percent(20)) {
                 known = applyThroughClient(change, dice);
@@ -59,7 +60,8 @@ final class RuleKeeper {
                 if (known) applied.add(change);
             }
             // A copy that was held up for this long must not undo what came after it.
-            if (!applied.isEmpty() && dice.percent(20)) calls.attempt(applied.get(Math.max(0, applied.size() - dice.between(2, 4))), dice);
+            if (!applied.isEmpty() && dice.percent(20))
+                calls.attempt(applied.get(Math.max(0, applied.size() - dice.between(2, 4))), dice);
             probe.accept(change.rule() instanceof Rule rule && !rule.isPrefix() ? rule.tag() : tag(dice));
             if (dice.percent(40)) calls.listRules(dice);
             dice.pause(10, 400);
@@ -84,11 +86,11 @@ final class RuleKeeper {
         Admin admin = doors.anyClient(dice).client().withTimeout(Calls.TIMEOUT).admin();
         long start = history.now();
         Position holdsAfter;
-try {
-holdsAfter = change.rule() instanceof Rule rule ? admin.setRule(rule) : admin.removeRule(change.name());
-} catch (UnavailableException mayStillTakeEffect) {
-holdsAfter = null;
-}
+        try {
+            holdsAfter = change.rule() instanceof Rule rule ? admin.setRule(rule) : admin.removeRule(change.name());
+        } catch (UnavailableException mayStillTakeEffect) {
+            holdsAfter = null;
+        }
         record(change, Call.Route.CLIENT, start, holdsAfter);
         return holdsAfter != null;
     }

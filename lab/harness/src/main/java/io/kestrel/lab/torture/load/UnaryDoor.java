@@ -1,40 +1,37 @@
 package io.kestrel.lab.torture.load;
 
-import io.kestrel.lab.check.Call;
-import io.kestrel.lab.check.Answer;
-import io.kestrel.model.Append;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
-import io.kestrel.model.Event;
-import io.kestrel.protocol.FromWire;
-import io.kestrel.model.InvalidRequestException;
-import java.util.List;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.kestrel.lab.check.Answer;
+import io.kestrel.lab.check.Call;
+import io.kestrel.lab.umadb.DCBGrpc;
+import io.kestrel.lab.umadb.UmaWire;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
-import io.kestrel.protocol.RuleWire;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.kestrel.protocol.StoreGrpc;
-import java.util.function.Supplier;
-import io.kestrel.protocol.ToWire;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.protocol.Wire;
-
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.stub.MetadataUtils;
 import io.kestrel.protocol.AdminGrpc;
-import io.kestrel.lab.umadb.DCBGrpc;
-import io.kestrel.lab.umadb.UmaWire;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.RuleWire;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** One node through a stock gRPC client: the store's unary calls, and UmaDB's. */
 final class UnaryDoor implements RuleDoor {
     /** The node's own errors in UmaDB's protocol have this, and those of the transport do not. */
-    private static final Metadata.Key<byte[]> DETAILS = Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
+    private static final Metadata.Key<byte[]> DETAILS =
+            Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
     private final String node;
     private final ManagedChannel channel;
@@ -56,7 +53,10 @@ final class UnaryDoor implements RuleDoor {
 
     @Override
     public Position change(RuleChange change, Duration timeout) {
-        return Position.of(ask(() -> AdminGrpc.newBlockingStub(channel).withDeadlineAfter(timeout).changeRule(RuleWire.toWire(change))).getPosition());
+        return Position.of(ask(() -> AdminGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(timeout)
+                        .changeRule(RuleWire.toWire(change)))
+                .getPosition());
     }
 
     @Override
@@ -64,8 +64,12 @@ final class UnaryDoor implements RuleDoor {
         List<Rule> rules = new ArrayList<>();
         Wire.RuleList page;
         do {
-            var request = Wire.ListRulesRequest.newBuilder().setAfter(rules.isEmpty() ? "" : rules.getLast().name()).build();
-            page = ask(() -> StoreGrpc.newBlockingStub(channel).withDeadlineAfter(timeout).listRules(request));
+            var request = Wire.ListRulesRequest.newBuilder()
+                    .setAfter(rules.isEmpty() ? "" : rules.getLast().name())
+                    .build();
+            page = ask(() -> StoreGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(timeout)
+                    .listRules(request));
             page.getRulesList().forEach(rule -> rules.add(RuleWire.fromWire(rule)));
         } while (page.getTruncated());
         return rules;
@@ -89,10 +93,16 @@ final class UnaryDoor implements RuleDoor {
         return new KeylessDoor(node, Call.Route.UMADB, events -> {
             var write = UmaWire.Write.newBuilder();
             for (Event event : events) {
-                write.addFactsBuilder().setType(event.type()).addAllTags(event.tags()).setData(ByteString.copyFrom(event.data().sharedArray()));
+                write.addFactsBuilder()
+                        .setType(event.type())
+                        .addAllTags(event.tags())
+                        .setData(ByteString.copyFrom(event.data().sharedArray()));
             }
             try {
-                long last = DCBGrpc.newBlockingStub(channel).withDeadlineAfter(KeylessDoor.TIMEOUT.plusSeconds(1)).append(write.build()).getPosition();
+                long last = DCBGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(KeylessDoor.TIMEOUT.plusSeconds(1))
+                        .append(write.build())
+                        .getPosition();
                 return new Answer.Committed(last - events.size() + 1, last, false);
             } catch (StatusRuntimeException e) {
                 channel.resetConnectBackoff();
@@ -122,7 +132,8 @@ final class UnaryDoor implements RuleDoor {
             return question.get();
         } catch (StatusRuntimeException e) {
             channel.resetConnectBackoff();
-            if (e.getStatus().getCode() == Status.Code.INVALID_ARGUMENT) throw InvalidRequestException.malformed("request", e.toString());
+            if (e.getStatus().getCode() == Status.Code.INVALID_ARGUMENT)
+                throw InvalidRequestException.malformed("request", e.toString());
             throw new UnavailableException(e.toString(), Duration.ZERO);
         }
     }

@@ -40,7 +40,7 @@ public final class Workload implements AutoCloseable {
     private final Vocabulary words = new Vocabulary();
     private final Readers readers;
     private final Buyers buyers;
-private final Edition edition;
+    private final Edition edition;
     /** For the harness's own thread only. */
     private final Dice dice;
 
@@ -57,7 +57,7 @@ private final Edition edition;
     public Workload(List<Target> targets, Keyring keys, int rate, Edition edition, HistoryWriter history, Dice dice) {
         this.history = history;
         this.dice = dice;
-this.edition = edition;
+        this.edition = edition;
         doors = new Doors(targets, keys, Math.clamp(rate / 15_000, 2, 8));
         calls = new Calls(doors, history);
         readers = new Readers(doors, calls, words, edition);
@@ -83,15 +83,15 @@ this.edition = edition;
         }
         for (String node : doors.nodes())
             neverRead.add(doors.to(node, dice).handle().subscribe(Query.ALL, Position.START));
-if (!hasLimits()) return;
-var quotas = new Quotas(doors, calls, words, readers, history);
-pace(varied / 4, quotas::anyErrand);
-quotas.admins(() -> running, dice).forEach(admin -> spawn(errandsUnderWay, admin));
-}
+        if (!hasLimits()) return;
+        var quotas = new Quotas(doors, calls, words, readers, history);
+        pace(varied / 4, quotas::anyErrand);
+        quotas.admins(() -> running, dice).forEach(admin -> spawn(errandsUnderWay, admin));
+    }
 
-public boolean hasLimits() {
-return edition.includes(Edition.V2);
-}
+    public boolean hasLimits() {
+        return edition.includes(Edition.V2);
+    }
 
     public void add(Target target) {
         doors.add(target);
