@@ -1,5 +1,8 @@
 package io.kestrel.client;
 
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.protocol.direct.RequestsMessage;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;
@@ -10,7 +13,6 @@ import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
 import io.kestrel.protocol.direct.Answer;
-import io.kestrel.protocol.direct.RequestCodec;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -23,39 +25,51 @@ final class AppendCall extends Call<List<AppendResult>> {
     private static final Set<Invalid.Kind> ABOUT_THIS_ATTEMPT_ONLY = Set.of(
             Invalid.Kind.OTHER_HISTORY, Invalid.Kind.BEYOND_HEAD, Invalid.Kind.UNAUTHENTICATED, Invalid.Kind.FORBIDDEN);
 
+    private final Group request;
     private final @Nullable AppendResult[] settled;
 
     /** Attempts that were sent and not refused. While there is one, no refusal of another proves anything. */
     private int mayHaveApplied;
 
-    AppendCall(Group request, long deadlineNanos) {
-        super(Kind.APPEND, encode(request), deadlineNanos);
-        settled = new AppendResult[request.members().size()];
-    }
-
-    AppendCall(String abandoned, long deadlineNanos) {
-        super(Kind.APPEND, RequestCodec.abandon(abandoned), deadlineNanos);
-        settled = new AppendResult[1];
+    private AppendCall(Route route, Group request, long deadlineNanos) {
+        super(route, Kind.APPEND, deadlineNanos);
+        this.request = request;
+        this.settled = new AppendResult[request.members().size()];
     }
 
     /** Checked here as well as in the node, since one oversized message would end the stream for every call on it. */
-    private static byte[] encode(Group request) {
-        if (request.members().size() == 1 && request.shared().clauses().isEmpty()) {
-            Limits.validate(request.members().get(0));
-            return RequestCodec.append(request.members().get(0));
-        }
-        Limits.validate(request);
-        return RequestCodec.group(request);
+    static AppendCall of(Route route, Group request, long deadlineNanos) {
+        if (isLone(request)) Limits.validate(request.members().get(0));
+        else Limits.validate(request);
+        return new AppendCall(route, request, deadlineNanos);
+    }
+
+    static AppendCall abandoning(Route route, String key, long deadlineNanos) {
+        Limits.validateKey(key);
+        return new AppendCall(route, Group.abandoning(key), deadlineNanos);
+    }
+
+    private static boolean isLone(Group request) {
+        return request.members().size() == 1 && request.shared().clauses().isEmpty();
     }
 
     @Override
-    void sent() {
+    void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
+        mayHaveApplied++;
+        Append first = request.members().get(0);
+        if (!isLone(request)) message.addGroup(id, timeoutMillis, request);
+        else if (first.isAbandon()) message.addAbandon(id, timeoutMillis, first.key());
+        else message.addAppend(id, timeoutMillis, attempt == 1 ? first : first.withNeverSent(false));
+    }
+
+    @Override
+    void countAsSent() {
         mayHaveApplied++;
     }
 
     @Override
     @Nullable
-    List<AppendResult> interpret(Answer reply) {
+    List<AppendResult> interpret(Answer reply, int attempt) {
         List<AppendResult> results = decode(reply);
         boolean open = false;
         boolean unknown = false;
@@ -66,13 +80,19 @@ final class AppendCall extends Call<List<AppendResult>> {
             } else if (result instanceof Unknown doubt) {
                 unknown = true;
                 setBack(doubt.reason());
-            } else if (settled[i] == null) {
+            } else if (settled[i] == null && !isOutdated(result, attempt)) {
                 settled[i] = settle(result);
             }
             open |= settled[i] == null;
         }
         if (!unknown) mayHaveApplied--;
-        return open ? null : answers();
+        if (open) return null;
+        return results.size() == 1 && results.get(0).equals(settled[0]) ? results : answers();
+    }
+
+    /** A Declined of an append marked as never sent is not recorded, so it does not stop a later attempt from committing. */
+    private boolean isOutdated(AppendResult result, int attempt) {
+        return result instanceof Declined && attempt == 1 && attempts > 1 && request.members().get(0).neverSent();
     }
 
     /** Most kinds of Invalid hold for every copy of a request. These say nothing about an earlier one. */
@@ -96,7 +116,9 @@ final class AppendCall extends Call<List<AppendResult>> {
     @Override
     long reach(List<AppendResult> results) {
         long reach = 0;
-        for (AppendResult result : results) {
+        for (int i = 0; i < results.size(); i++) {
+            AppendResult result = results.get(i);
+            if (result instanceof Declined declined) reach = Math.max(reach, declined.position().value());
             if (result instanceof Committed committed)
                 reach = Math.max(reach, committed.last().value());
             if (result instanceof Conflict conflict) {
@@ -114,7 +136,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     }
 
     @Override
-    void giveUp() {
+    void answerAnyway() {
         answer.complete(answers());
     }
 

@@ -1,6 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.client.decision.Decider;
+import static io.kestrel.client.flow.ConcurrencyLimit.OVERLOADED;
+
+import io.kestrel.client.decision.PendingDecision;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
@@ -22,7 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * The calls of {@link KestrelClient}, which describes them, without blocking. Futures complete on the client's event
- * loop, so what depends on them must not block either. The exception is an append that was made on another thread, and whose
+ * loop, so what depends on them must not block either. The exception is an append or a decision that was made on another thread, and whose
  * deadline the loop is too busy to keep: the JDK's timer answers that.
  */
 public final class AsyncClient {
@@ -42,33 +44,30 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
-        if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(Route.OVERLOADED));
-        CompletableFuture<List<AppendResult>> answers = route.append(group, deadlineNanos());
-        return route.loop.eventLoop.inEventLoop() ? answers : Backstop.limitAppend(answers, group, timeout);
+        if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
+        return backed(route.append(unmarked(group), false, deadlineNanos()), group.members().size());
     }
 
     /** This future never fails. */
     public CompletableFuture<AppendResult> abandon(String key) {
-        return route.abandon(key, deadlineNanos());
+        return backed(route.abandon(key, false, deadlineNanos()), 1).thenApply(answers -> answers.get(0));
     }
 
-    /** This future fails only if the decision's own rule throws. */
+    /** This future fails only if the decision's own code throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
-        if (route.refusesNewCalls())
-            return CompletableFuture.completedFuture(Decider.refused(decision, Route.OVERLOADED));
-        CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
-        long deadlineNanos = deadlineNanos();
-        if (!route.loop.run(() -> route.decider.decide(decision, deadlineNanos, outcome))) {
-            outcome.complete(Decider.refused(decision, new AppendResult.Refused(Route.CLOSED, Duration.ZERO)));
+        PendingDecision<R> call = new PendingDecision<>(route.decider, decision, deadlineNanos());
+        if (route.refusesNewCalls()) {
+            call.giveUp(OVERLOADED);
+            return call.outcome;
         }
-        return outcome;
+        if (!route.loop.eventLoop.inEventLoop()) Backstop.limit(call.outcome, call.inDoubt(Backstop.UNKNOWN), timeout);
+        route.submit(call);
+        return call.outcome;
     }
 
     public CompletableFuture<ReadResult> read(Read read) {
-        if (route.refusesNewCalls())
-            return CompletableFuture.failedFuture(
-                    new UnavailableException(Route.OVERLOADED.reason(), Route.OVERLOADED.retryAfter()));
-        return reads.read(read, deadlineNanos());
+        if (!route.refusesNewCalls()) return reads.read(read, deadlineNanos());
+        return CompletableFuture.failedFuture(new UnavailableException(OVERLOADED.reason(), OVERLOADED.retryAfter()));
     }
 
     public CompletableFuture<Long> count(Query query) {
@@ -81,7 +80,7 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency) {
-        return route.lookUp(key, consistency, deadlineNanos());
+        return route.lookUp(key, consistency, false, deadlineNanos());
     }
 
     public Subscription subscribe(Query query, Position after) {
@@ -107,6 +106,16 @@ public final class AsyncClient {
     /** The client's event loop. Calls made from it need no hand-off between threads. */
     public ScheduledExecutorService executor() {
         return route.loop.eventLoop;
+    }
+
+    /** The caller knows the key and may send it again, so it cannot count as never sent. */
+    private static Group unmarked(Group group) {
+        if (group.members().size() != 1 || !group.members().get(0).neverSent()) return group;
+        return new Group(group.shared(), List.of(group.members().get(0).withNeverSent(false)));
+    }
+
+    private CompletableFuture<List<AppendResult>> backed(CompletableFuture<List<AppendResult>> answers, int members) {
+        return route.loop.eventLoop.inEventLoop() ? answers : Backstop.limitAppend(answers, members, timeout);
     }
 
     private long deadlineNanos() {

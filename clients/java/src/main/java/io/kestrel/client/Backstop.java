@@ -1,7 +1,7 @@
 package io.kestrel.client;
 
+import java.util.Collections;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Group;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +19,8 @@ final class Backstop {
 
     private static final String REASON = "the deadline passed while the client's own thread was busy";
 
+    static final AppendResult.Unknown UNKNOWN = new AppendResult.Unknown(REASON);
+
     private Backstop() {}
 
     /** The caller's own thread keeps the time. */
@@ -28,9 +30,13 @@ final class Backstop {
     }
 
     /** The JDK's timer keeps the time, so the future may complete on a thread other than the loop. */
+    static <T> CompletableFuture<T> limit(CompletableFuture<T> answer, T inDoubt, Duration timeout) {
+        return answer.completeOnTimeout(inDoubt, limitNanos(timeout), TimeUnit.NANOSECONDS);
+    }
+
     static CompletableFuture<List<AppendResult>> limitAppend(
-            CompletableFuture<List<AppendResult>> answers, Group group, Duration timeout) {
-        return answers.completeOnTimeout(unknown(group), limitNanos(timeout), TimeUnit.NANOSECONDS);
+            CompletableFuture<List<AppendResult>> answers, int members, Duration timeout) {
+        return limit(answers, Collections.nCopies(members, UNKNOWN), timeout);
     }
 
     /** Like {@code join}, it outlasts an interrupt. */
@@ -55,9 +61,5 @@ final class Backstop {
 
     private static long limitNanos(Duration timeout) {
         return Math.min(timeout.toNanos(), Long.MAX_VALUE - GRACE_NANOS) + GRACE_NANOS;
-    }
-
-    private static List<AppendResult> unknown(Group group) {
-        return group.answerAll(new AppendResult.Unknown(REASON));
     }
 }

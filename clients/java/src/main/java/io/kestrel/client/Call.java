@@ -1,58 +1,75 @@
 package io.kestrel.client;
 
-import io.kestrel.model.AppendResult;
+import io.kestrel.client.flow.Task;
+import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.protocol.direct.Answer;
+import io.kestrel.protocol.direct.RequestsMessage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One request and its caller's deadline. It is encoded once, so every attempt sends the very same request. */
-abstract class Call<T> {
+/** One request and its caller's deadline. The request is immutable, and each attempt encodes it straight into a message. */
+abstract class Call<T> extends Task {
     enum Kind {
         APPEND,
         READ
     }
 
+    private static final Refused NO_ANSWER = new Refused("no node answered in time", Duration.ZERO);
+
     final CompletableFuture<T> answer = new CompletableFuture<>();
     final Kind kind;
-    final byte[] request;
-    final long deadlineNanos;
+    private final Route route;
 
     /** Counts the attempts so far. Only the latest may ask for another. */
     int attempts;
 
-    /** For the read of a decision: the position that it must reach, or the largest number if it is fresh. Otherwise 0. */
-    long hurriedTo;
-
-    /** The append of a decision, whose read would be wasted and go stale if it waited behind new calls. */
-    boolean finishesEarlierWork;
-
-    // For the Throttle: whether it has let the call go, and since when the call has been waiting or in flight.
-    boolean inFlight;
-    long sinceNanos;
+    long startedNanos;
 
     /** Why the last attempt failed, and how long its node asked us to wait. */
-    AppendResult.Refused setback = new AppendResult.Refused("no node answered in time", Duration.ZERO);
+    Refused setback = NO_ANSWER;
 
-    Call(Kind kind, byte[] request, long deadlineNanos) {
-        this.request = request;
+    Call(Route route, Kind kind, long deadlineNanos) {
+        super(deadlineNanos);
+        this.route = route;
         this.kind = kind;
-        this.deadlineNanos = deadlineNanos;
     }
 
-    /** The final answer in this reply, or null if it takes another attempt. */
-    abstract @Nullable T interpret(Answer reply);
+    /** Hands an attempt to the network. Until it is answered it may have arrived. */
+    abstract void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt);
+
+    /** The final answer in this reply to this attempt, or null if it takes another. */
+    abstract @Nullable T interpret(Answer reply, int attempt);
 
     /** The furthest position that the answer proves to be committed. */
     abstract long reach(T value);
 
     /** Answers with the best that is known. */
-    abstract void giveUp();
+    abstract void answerAnyway();
 
-    /** An attempt was handed to the network. Until it is answered it may have arrived. */
-    void sent() {}
+    /** An attempt counts as sent, although it never left. */
+    void countAsSent() {}
+
+    @Override
+    public final boolean isDone() {
+        return answer.isDone();
+    }
+
+    @Override
+    public final void start() {
+        startedNanos = System.nanoTime();
+        route.counters.count(kind == Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
+        route.dispatch(this);
+    }
+
+    @Override
+    public final void giveUp(@Nullable Refused why) {
+        if (why != null) setback = why;
+        end();
+        answerAnyway();
+    }
 
     final void setBack(String reason) {
-        setback = new AppendResult.Refused(reason, Duration.ZERO);
+        setback = new Refused(reason, Duration.ZERO);
     }
 }

@@ -1,11 +1,12 @@
 package io.kestrel.client;
 
+import io.kestrel.client.flow.ConcurrencyLimit;
+import io.kestrel.client.flow.Task;
 import io.kestrel.client.decision.Decider;
 import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -22,9 +23,9 @@ final class ClusterRoute extends Route {
     private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
     private static final int APPEND_PATIENCE_TICKS = Loop.ticksIn(100);
     private static final int REVIEW_EVERY_TICKS = Loop.ticksIn(50);
-    private static final int ADJUST_EVERY_TICKS = Loop.ticksIn(100);
+    private static final int ADJUST_EVERY_TICKS = Loop.ticksIn(ConcurrencyLimit.REVIEW_MILLIS);
     private static final int SHUN_TICKS = Loop.ticksIn(2_000);
-    private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
+    static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
     private static final int FIND_HEAD_MILLIS = 900;
     private static final int REPLICA_PATIENCE_MILLIS = 5;
     private static final int MOST_SLACK_MILLIS = 1_000;
@@ -33,8 +34,7 @@ final class ClusterRoute extends Route {
     private final Members members;
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
-    private final Throttle throttle;
-    private final SlowReads slowReads = new SlowReads(new SplittableRandom());
+    private final ConcurrencyLimit limit;
     private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
@@ -57,44 +57,34 @@ final class ClusterRoute extends Route {
             int mostCalls,
             boolean shedsExcess) {
         super(loop, credentials, mostCalls);
-        this.throttle = new Throttle(this::dispatch, this::shed, shedsExcess);
+        this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
         this.members = new Members(this, seeds);
         this.history = history;
-        this.decider = new Decider(new WholeReads(this, true), loop::later, loop.eventLoop, mostCalls);
+        this.decider = new Decider(new WholeReads(this, true), loop::later);
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
     boolean refusesNewCalls() {
-        return throttle.refusesNewCall();
+        return limit.refusesNewCall();
     }
 
     @Override
     int slackTicks() {
         return Loop.ticksIn(
-                (int) Math.min(MOST_SLACK_MILLIS, 2 * TimeUnit.NANOSECONDS.toMillis(throttle.queueNanos())));
+                (int) Math.min(MOST_SLACK_MILLIS, 2 * TimeUnit.NANOSECONDS.toMillis(limit.queueNanos())));
     }
 
     @Override
-    void onClosed() {
-        decider.close();
-    }
-
-    @Override
-    void begin(Call<?> call) {
-        throttle.offer(call, System.nanoTime());
-    }
-
-    @Override
-    void ended(Call<?> call) {
-        throttle.ended(call);
+    void begin(Task task) {
+        limit.offer(task);
     }
 
     @Override
     void dispatch(Call<?> call) {
-        Node node = call.kind == Call.Kind.APPEND ? members.forAppends() : nodeForRead(call);
+        Node node = call instanceof ReadCall<?> read ? nodeForRead(read) : members.forAppends();
         if (node != null) {
             node.exchange().send(call);
-            if (!node.voter && call.hurriedTo > 0 && call.attempts == 1)
+            if (!node.voter && call instanceof ReadCall<?> read && read.ofADecision && call.attempts == 1)
                 loop.eventLoop.schedule(() -> askAVoterToo(call), REPLICA_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
         } else {
             if (call.attempts == 0) call.setBack("no node can be reached");
@@ -103,9 +93,9 @@ final class ClusterRoute extends Route {
     }
 
     /** Reads go to a read replica, unless a buyer would have to wait there for events that a voter has already. */
-    private @Nullable Node nodeForRead(Call<?> call) {
+    private @Nullable Node nodeForRead(ReadCall<?> call) {
         Node replica = call.attempts == 0 ? members.replicaReader() : null;
-        boolean suits = replica != null && call.hurriedTo <= Math.max(seenLongAgo, replica.reached);
+        boolean suits = replica != null && (!call.ofADecision || call.isSatisfiedBy(Math.max(seenLongAgo, replica.reached)));
         return suits ? replica : members.forReads();
     }
 
@@ -136,12 +126,10 @@ final class ClusterRoute extends Route {
     @Override
     void succeeded(Call<?> call, long reach) {
         see(reach);
-        long nowNanos = System.nanoTime();
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
-        else throttle.sample(call, nowNanos);
+        else limit.onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
         if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
         retries(call.kind).succeeded();
-        throttle.release(nowNanos);
     }
 
     @Override
@@ -151,7 +139,7 @@ final class ClusterRoute extends Route {
         } else if (members.learn(node, replies)) {
             counters.count(Counters.Of.LEADER_CHANGES);
             leaderSinceTick = loop.ticks();
-            throttle.onLeaderReplaced(System.nanoTime());
+            limit.onNewLeader();
             appendRetries.startAfresh(FIRST_WAVE);
             readRetries.startAfresh(FIRST_WAVE);
         }
@@ -179,14 +167,7 @@ final class ClusterRoute extends Route {
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
-        if (loop.ticks() % ADJUST_EVERY_TICKS == reviewPhase) {
-            throttle.adjust(nowNanos);
-            if (slowReads.shouldLeave(
-                    throttle.queueNanos(Call.Kind.READ),
-                    throttle.queueNanos(Call.Kind.APPEND),
-                    members.readsAtLeader())) members.tryAnotherReader();
-        }
-        if (reviewing) decider.expire(nowNanos);
+        if (loop.ticks() % ADJUST_EVERY_TICKS == reviewPhase) limit.review();
     }
 
     /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether to ask who leads. */
@@ -274,7 +255,7 @@ final class ClusterRoute extends Route {
     void findHead() {
         if (loop.ticks() < findHeadAtTick) return;
         findHeadAtTick = loop.ticks() + Loop.ticksIn(FIND_HEAD_MILLIS);
-        read(Read.of(), System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
+        read(Read.of(), false, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.Attempts.Attempt;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.kestrel.client.transport.Stream;
@@ -15,11 +16,8 @@ import io.kestrel.protocol.direct.RepliesReader;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -31,41 +29,24 @@ import org.jspecify.annotations.Nullable;
  * tells its {@link Route} what became of each attempt.
  */
 final class Exchange implements Stream.Listener {
-    private static final int MESSAGE_BYTES = 256 << 10;
+    private static final int MESSAGE_BYTES = 32 << 10;
     private static final int PING_AFTER_TICKS = Loop.ticksIn(100);
     private static final int SILENT_AFTER_TICKS = Loop.ticksIn(600);
     private static final long REPLY_MARGIN_MILLIS = 200;
-
-    static final class Attempt {
-        final Call<?> call;
-        final int number;
-        final long startTick;
-
-        Attempt(Call<?> call, long startTick) {
-            this.call = call;
-            this.number = ++call.attempts;
-            this.startTick = startTick;
-        }
-
-        /** False once the call is answered or another attempt has taken over. */
-        boolean isCurrent() {
-            return number == call.attempts && !call.answer.isDone();
-        }
-    }
 
     private final Node node;
     private final Route route;
     private final Stream stream;
     private final RepliesReader reader = new RepliesReader();
     private final Queue<Attempt> unsent = new ArrayDeque<>();
-    private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
+    private final Attempts unanswered = new Attempts();
     private final Runnable flush = this::flush;
+    private final RepliesReader.Handler onReply = this::onReply;
 
     // By kind of call: how many are under way, and for how many ticks none of them has been answered.
     private final int[] underWay = new int[Call.Kind.values().length];
     private final int[] stalledTicks = new int[Call.Kind.values().length];
 
-    private long lastId;
     private long newestAnsweredTick;
     private int silentTicks;
     private boolean flushDue;
@@ -119,15 +100,23 @@ final class Exchange implements Stream.Listener {
         for (int kind = 0; kind < underWay.length; kind++) {
             stalledTicks[kind] = underWay[kind] == 0 ? 0 : stalledTicks[kind] + 1;
         }
-        if (!awaitingPong && unanswered.isEmpty()) return;
+        Attempt oldest = unanswered.oldest();
+        // A node answers everything by its deadline. If this one does not, it must not make the ring grow for ever.
+        for (; oldest != null && isForgotten(oldest); oldest = unanswered.oldest()) {
+            underWay[oldest.call.kind.ordinal()]--;
+            unanswered.removeOldest();
+        }
+        if (!awaitingPong && oldest == null) return;
         if (++silentTicks >= PING_AFTER_TICKS) ping();
+    }
+
+    private boolean isForgotten(Attempt attempt) {
+        return attempt.call.isDone() && route.loop.ticks() - attempt.startTick > ClusterRoute.RECONNECT_AFTER_TICKS;
     }
 
     /** Whether a call still waits although one sent this much later has been answered. In a mere queue none does. */
     boolean hasBeenOvertakenBy(int ticks) {
-        Attempt oldest = unanswered.isEmpty()
-                ? unsent.peek()
-                : unanswered.values().iterator().next();
+        Attempt oldest = unanswered.oldest() == null ? unsent.peek() : unanswered.oldest();
         return oldest != null && newestAnsweredTick - oldest.startTick >= ticks;
     }
 
@@ -135,7 +124,7 @@ final class Exchange implements Stream.Listener {
     List<Call<?>> overdue(Call.Kind kind, ToIntFunction<Call<?>> patienceTicks) {
         if (underWay[kind.ordinal()] == 0) return List.of();
         long now = route.loop.ticks();
-        return List.of(unanswered.values(), unsent).stream()
+        return List.of(unanswered.all(), unsent).stream()
                 .flatMap(Collection::stream)
                 .filter(attempt -> attempt.call.kind == kind && attempt.isCurrent())
                 .filter(attempt -> now - attempt.startTick >= patienceTicks.applyAsInt(attempt.call))
@@ -154,14 +143,13 @@ final class Exchange implements Stream.Listener {
         stream.cancel();
         node.exchangeEnded();
         // The verdict takes back one sending of each call, so those that never left must count as sent.
-        if (verdict != null) unsent.stream().filter(Attempt::isCurrent).forEach(attempt -> attempt.call.sent());
-        List<Attempt> lost = new ArrayList<>(unanswered.values());
+        if (verdict != null) unsent.stream().filter(Attempt::isCurrent).forEach(attempt -> attempt.call.countAsSent());
+        List<Attempt> lost = unanswered.all();
         lost.addAll(unsent);
-        unanswered.clear();
         unsent.clear();
         for (Attempt attempt : lost) {
             if (!attempt.isCurrent()) continue;
-            if (verdict != null && route.settle(attempt.call, verdict)) continue;
+            if (verdict != null && route.settle(attempt.call, verdict, attempt.number)) continue;
             attempt.call.setBack(node.address + ": " + why);
             route.attemptFailed(attempt.call, node);
         }
@@ -197,9 +185,7 @@ final class Exchange implements Stream.Listener {
                 underWay[call.kind.ordinal()]--;
                 continue;
             }
-            message.add(++lastId, timeoutMillis(call.deadlineNanos - nowNanos), call.request);
-            unanswered.put(lastId, attempt);
-            call.sent();
+            call.writeTo(message, unanswered.add(attempt), timeoutMillis(call.deadlineNanos - nowNanos), attempt.number);
         }
         return message.sizeBytes() > 0;
     }
@@ -211,9 +197,8 @@ final class Exchange implements Stream.Listener {
     }
 
     @Override
-    public void onMessage(byte[] bytes) throws IOException {
-        RepliesReader.Message message = reader.read(bytes);
-        Wire.Replies news = message.news();
+    public void onMessage(byte[] bytes, int length) throws IOException {
+        Wire.Replies news = reader.news(bytes, length);
         silentTicks = 0;
         node.answered();
         if (news.hasPong()) awaitingPong = false;
@@ -223,15 +208,17 @@ final class Exchange implements Stream.Listener {
             return;
         }
         route.heard(node, news, foreign);
-        for (RepliesReader.Reply reply : message.replies()) {
-            Attempt attempt = unanswered.remove(reply.id());
-            if (attempt == null) continue;
-            newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
-            underWay[attempt.call.kind.ordinal()]--;
-            stalledTicks[attempt.call.kind.ordinal()] = 0;
-            if (!route.settle(attempt.call, reply.answer()) && attempt.isCurrent())
-                route.attemptFailed(attempt.call, node);
-        }
+        RepliesReader.replies(bytes, length, onReply);
+    }
+
+    private void onReply(long id, Answer answer) {
+        Attempt attempt = ended ? null : unanswered.remove(id);
+        if (attempt == null) return;
+        newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
+        underWay[attempt.call.kind.ordinal()]--;
+        stalledTicks[attempt.call.kind.ordinal()] = 0;
+        if (!route.settle(attempt.call, answer, attempt.number) && attempt.isCurrent())
+            route.attemptFailed(attempt.call, node);
     }
 
     @Override

@@ -34,7 +34,7 @@ final class Feed<T> {
     interface Source<T> {
         Stream open(Node node, Stream.Listener listener);
 
-        EventPage parse(byte[] message) throws IOException;
+        EventPage parse(byte[] message, int length) throws IOException;
 
         /** Consecutive messages as one. */
         T join(List<T> messages);
@@ -220,12 +220,12 @@ final class Feed<T> {
         }
 
         @Override
-        public void onMessage(byte[] message) throws IOException {
-            EventPage page = source.parse(message);
+        public void onMessage(byte[] message, int length) throws IOException {
+            EventPage page = source.parse(message, length);
             receive(
                     this,
                     page,
-                    message.length
+                    length
                             + OVERHEAD_BYTES * (1L + page.matches().events().size()));
         }
 

@@ -73,13 +73,6 @@ final class Loop implements Executor {
         eventLoop.execute(task);
     }
 
-    /** Runs the task here and now if this is the loop's thread. Returns false if the runtime is closed. */
-    boolean run(Runnable task) {
-        if (!eventLoop.inEventLoop()) return later(task);
-        task.run();
-        return true;
-    }
-
     /** Runs the task after whatever the thread is doing now. Returns false if the runtime is closed. */
     boolean later(Runnable task) {
         try {

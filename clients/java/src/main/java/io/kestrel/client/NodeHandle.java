@@ -48,20 +48,21 @@ public final class NodeHandle implements AutoCloseable {
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
-        return Backstop.limitAppend(route.append(group, deadlineNanos(timeout)), group, timeout);
+        return Backstop.limitAppend(route.append(group, false, deadlineNanos(timeout)), group.members().size(), timeout);
     }
 
     public CompletableFuture<AppendResult> abandon(String key, Duration timeout) {
-        return route.abandon(key, deadlineNanos(timeout));
+        return Backstop.limitAppend(route.abandon(key, false, deadlineNanos(timeout)), 1, timeout)
+                .thenApply(answers -> answers.get(0));
     }
 
     /** The node's one answer, which it may cut short for its size. */
     public CompletableFuture<ReadResult> read(Read read, Duration timeout) {
-        return route.read(read, deadlineNanos(timeout));
+        return route.read(read, false, deadlineNanos(timeout));
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Duration timeout) {
-        return route.lookUp(key, consistency, deadlineNanos(timeout));
+        return route.lookUp(key, consistency, false, deadlineNanos(timeout));
     }
 
     public Scan scan(Selection selection, Consistency consistency) {

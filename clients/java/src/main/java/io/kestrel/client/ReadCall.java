@@ -9,67 +9,79 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.direct.Answer;
-import io.kestrel.protocol.direct.RequestCodec;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import io.kestrel.protocol.direct.RequestsMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */
-final class ReadCall<T> extends Call<T> {
+abstract class ReadCall<T> extends Call<T> {
+    /** What its caller asked for, and no less than this client has seen. */
+    final Consistency consistency;
 
-    private final Function<Answer, @Nullable T> decoder;
-    private final ToLongFunction<T> head;
+    /** A buyer waits for it, and should not sit out a read replica's pause or lag. */
+    final boolean ofADecision;
 
-    private ReadCall(
-            long deadlineNanos, byte[] request, Function<Answer, @Nullable T> decoder, ToLongFunction<T> head) {
-        super(Kind.READ, request, deadlineNanos);
-        this.decoder = decoder;
-        this.head = head;
+    private ReadCall(Route route, Consistency wanted, boolean ofADecision, long deadlineNanos) {
+        super(route, Kind.READ, deadlineNanos);
+        this.consistency = route.notGoingBack(wanted);
+        this.ofADecision = ofADecision;
     }
 
-    static ReadCall<ReadResult> of(Read read, long deadlineNanos) {
+    static ReadCall<ReadResult> of(Route route, Read read, boolean ofADecision, long deadlineNanos) {
         Limits.validate(read);
+        return new ReadCall<>(route, read.consistency(), ofADecision, deadlineNanos) {
+            @Override
+            void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
+                message.addRead(id, timeoutMillis, read.selections(), consistency);
+            }
 
-        return new ReadCall<>(
-                deadlineNanos,
-                RequestCodec.read(read),
-                reply -> reply instanceof Answer.ToRead found ? found.result() : null,
-                result -> result.head().value());
+            @Override
+            @Nullable
+            ReadResult interpret(Answer reply, int attempt) {
+                return reply instanceof Answer.ToRead found ? found.result() : failed(reply);
+            }
+
+            @Override
+            long reach(ReadResult result) {
+                return result.head().value();
+            }
+        };
     }
 
-    static ReadCall<KeyLookup> of(String key, Consistency consistency, long deadlineNanos) {
+    static ReadCall<KeyLookup> of(Route route, String key, Consistency wanted, long deadlineNanos) {
         Limits.validateKey(key);
+        return new ReadCall<>(route, wanted, false, deadlineNanos) {
+            @Override
+            void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
+                message.addLookUp(id, timeoutMillis, key, consistency);
+            }
 
-        return new ReadCall<>(
-                deadlineNanos,
-                RequestCodec.lookUp(key, consistency),
-                reply -> reply instanceof Answer.ToLookUp found ? found.found() : null,
-                found -> found.head().value());
+            @Override
+            @Nullable
+            KeyLookup interpret(Answer reply, int attempt) {
+                return reply instanceof Answer.ToLookUp found ? found.found() : failed(reply);
+            }
+
+            @Override
+            long reach(KeyLookup found) {
+                return found.head().value();
+            }
+        };
     }
 
-    ReadCall<T> hurriedTo(Consistency floor) {
-        hurriedTo = floor instanceof Consistency.AtLeast atLeast
-                ? atLeast.position().value()
-                : Long.MAX_VALUE;
-        return this;
+    /** Whether a node that has reached this position need not wait to answer it. */
+    final boolean isSatisfiedBy(long position) {
+        return consistency instanceof Consistency.AtLeast atLeast && atLeast.position().value() <= position;
     }
 
-    @Override
-    @Nullable
-    T interpret(Answer reply) {
-        if (!(reply instanceof Answer.ToAnyCall any)) return decoder.apply(reply);
+    final @Nullable T failed(Answer reply) {
+        if (!(reply instanceof Answer.ToAnyCall any)) return null;
         if (any.result() instanceof AppendResult.Invalid invalid) throw new InvalidRequestException(invalid);
         if (any.result() instanceof AppendResult.Refused refused) setback = refused;
         return null;
     }
 
     @Override
-    long reach(T value) {
-        return head.applyAsLong(value);
-    }
-
-    @Override
-    void giveUp() {
+    final void answerAnyway() {
         answer.completeExceptionally(new UnavailableException(setback.reason(), setback.retryAfter()));
     }
 }

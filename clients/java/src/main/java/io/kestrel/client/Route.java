@@ -1,5 +1,9 @@
 package io.kestrel.client;
 
+import io.kestrel.client.flow.ConcurrencyLimit;
+import io.kestrel.client.flow.Deadlines;
+import io.kestrel.client.flow.Task;
+import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -11,38 +15,32 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.Answer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a client's calls go, and what happens when an attempt fails. This half is common to a whole cluster and a single
  * node: it bounds the calls under way, and answers each by its deadline.
  *
- * <p>Only {@code append}, {@code read}, {@code lookUp} and {@code close} may be called off the loop.
+ * <p>Only the methods that make a call, and {@code close}, may be called off the loop.
  */
 abstract class Route {
     static final String CLOSED = "the client is closed";
-    static final AppendResult.Refused OVERLOADED =
-            new AppendResult.Refused("the cluster is overloaded, so the call was not sent", Duration.ofMillis(100));
 
-    private static final long SWEEP_REST_NANOS_PER_CALL = 200_000;
-    private static final long LONGEST_SWEEP_REST_NANOS = 100_000_000;
+    private static final Refused CLOSING = new Refused(CLOSED, Duration.ZERO);
 
     final Loop loop;
     final Credentials credentials;
     final Counters counters = new Counters();
     final Set<Feed<?>> feeds = new HashSet<>();
+
     private final int mostCalls;
-    private final Set<Call<?>> calls = new LinkedHashSet<>();
-    private long earliestDeadlineNanos;
+    private final Deadlines deadlines = new Deadlines();
     private boolean closed;
 
     Route(Loop loop, Credentials credentials, int mostCalls) {
@@ -53,20 +51,15 @@ abstract class Route {
 
     abstract void dispatch(Call<?> call);
 
-    /** Takes on a new call. */
-    void begin(Call<?> call) {
-        dispatch(call);
+    /** Takes on a new call or decision. */
+    void begin(Task task) {
+        task.start();
     }
-
-    void onClosed() {}
 
     /** Added to every patience while answers are slow. Suspecting a node that is merely busy only adds to its work. */
     int slackTicks() {
         return 0;
     }
-
-    /** The call is over, with or without an answer. */
-    void ended(Call<?> call) {}
 
     /** The call's latest attempt was refused, is in doubt or was lost. */
     abstract void attemptFailed(Call<?> call, Node node);
@@ -107,47 +100,35 @@ abstract class Route {
         return 0;
     }
 
-    final CompletableFuture<List<AppendResult>> append(Group group, long deadlineNanos) {
-        return append(group, false, deadlineNanos);
-    }
-
-    final CompletableFuture<List<AppendResult>> append(Group group, boolean decided, long deadlineNanos) {
+    /** @param ofADecision the decision has had its wait, and its read would go stale in another */
+    final CompletableFuture<List<AppendResult>> append(Group group, boolean ofADecision, long deadlineNanos) {
         try {
-            AppendCall call = new AppendCall(group, deadlineNanos);
-            call.finishesEarlierWork = decided;
-            return submit(call);
+            return submit(AppendCall.of(this, group, deadlineNanos), ofADecision);
         } catch (InvalidRequestException invalid) {
             if (group.members().isEmpty()) return CompletableFuture.failedFuture(invalid);
             return CompletableFuture.completedFuture(group.answerAll(invalid.answer()));
         }
     }
 
-    final CompletableFuture<AppendResult> abandon(String key, long deadlineNanos) {
-        return submit(new AppendCall(key, deadlineNanos)).thenApply(answers -> answers.get(0));
-    }
-
-    final CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {
-        return read(read, false, deadlineNanos);
-    }
-
-    final CompletableFuture<ReadResult> read(Read read, boolean hurried, long deadlineNanos) {
+    final CompletableFuture<List<AppendResult>> abandon(String key, boolean ofADecision, long deadlineNanos) {
         try {
-            Consistency floor = notGoingBack(read.consistency());
-            return submit(ReadCall.of(read.with(floor), deadlineNanos).hurriedTo(hurried ? floor : Consistency.ANY));
+            return submit(AppendCall.abandoning(this, key, deadlineNanos), ofADecision);
+        } catch (InvalidRequestException invalid) {
+            return CompletableFuture.completedFuture(List.of(invalid.answer()));
+        }
+    }
+
+    final CompletableFuture<ReadResult> read(Read read, boolean ofADecision, long deadlineNanos) {
+        try {
+            return submit(ReadCall.of(this, read, ofADecision, deadlineNanos), ofADecision);
         } catch (InvalidRequestException invalid) {
             return CompletableFuture.failedFuture(invalid);
         }
     }
 
-    final CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, long deadlineNanos) {
-        return lookUp(key, consistency, false, deadlineNanos);
-    }
-
-    final CompletableFuture<KeyLookup> lookUp(
-            String key, Consistency consistency, boolean hurried, long deadlineNanos) {
+    final CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, boolean ofADecision, long deadlineNanos) {
         try {
-            Consistency floor = notGoingBack(consistency);
-            return submit(ReadCall.of(key, floor, deadlineNanos).hurriedTo(hurried ? floor : Consistency.ANY));
+            return submit(ReadCall.of(this, key, consistency, deadlineNanos), ofADecision);
         } catch (InvalidRequestException invalid) {
             return CompletableFuture.failedFuture(invalid);
         }
@@ -155,81 +136,58 @@ abstract class Route {
 
     final Consistency notGoingBack(Consistency wanted) {
         long seen = lastSeen();
-        boolean behind = wanted instanceof Consistency.AtLeast atLeast
-                && atLeast.position().value() < seen;
+        boolean behind = wanted instanceof Consistency.AtLeast atLeast && atLeast.position().value() < seen;
         return behind ? Consistency.atLeast(Position.of(seen)) : wanted;
     }
 
-    private <T> CompletableFuture<T> submit(Call<T> call) {
-        if (!loop.run(() -> admit(call))) refuse(call, CLOSED);
+    final void submit(Task task) {
+        if (loop.eventLoop.inEventLoop()) admit(task, false);
+        else if (!loop.later(() -> admit(task, false))) task.giveUp(CLOSING);
+    }
+
+    private <T> CompletableFuture<T> submit(Call<T> call, boolean ofADecision) {
+        if (ofADecision) admit(call, true);
+        else submit(call);
         return call.answer;
     }
 
-    private void admit(Call<?> call) {
-        if (closed || calls.size() >= mostCalls) {
-            refuse(call, closed ? CLOSED : "this client already has " + mostCalls + " calls under way");
-            return;
+    private void admit(Task task, boolean ofADecision) {
+        if (closed) {
+            task.giveUp(CLOSING);
+        } else if (!ofADecision && deadlines.size() >= mostCalls) {
+            String why = "this client already has " + mostCalls + " calls under way";
+            task.giveUp(new Refused(why, ConcurrencyLimit.OVERLOADED.retryAfter()));
+        } else {
+            deadlines.add(task);
+            if (ofADecision) task.start();
+            else begin(task);
         }
-        if (calls.isEmpty() || call.deadlineNanos - earliestDeadlineNanos < 0)
-            earliestDeadlineNanos = call.deadlineNanos;
-        calls.add(call);
-        counters.count(call.kind == Call.Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
-        begin(call);
-    }
-
-    /** Refuses a call that was admitted but never sent. */
-    final void shed(Call<?> call) {
-        forget(call);
-        call.setback = OVERLOADED;
-        call.giveUp();
-    }
-
-    private static void refuse(Call<?> call, String why) {
-        call.setback = new AppendResult.Refused(why, Duration.ofMillis(100));
-        call.giveUp();
     }
 
     /** Returns false if the reply is not final. The first final reply to any attempt is the answer. */
-    final <T> boolean settle(Call<T> call, Answer reply) {
-        if (call.answer.isDone()) return true;
+    final <T> boolean settle(Call<T> call, Answer reply, int attempt) {
+        if (call.isDone()) {
+            call.end();
+            return true;
+        }
         T value;
         try {
-            value = call.interpret(reply);
+            value = call.interpret(reply, attempt);
         } catch (InvalidRequestException invalid) {
-            forget(call);
+            call.end();
             call.answer.completeExceptionally(invalid);
             return true;
         }
         if (value == null) return false;
-        forget(call);
         succeeded(call, call.reach(value));
+        call.end();
         call.answer.complete(value);
         return true;
     }
 
-    final void giveUp(Call<?> call) {
-        forget(call);
-        call.giveUp();
-    }
-
-    private void forget(Call<?> call) {
-        calls.remove(call);
-        ended(call);
-    }
-
     void tick(long nowNanos) {
         if (!feeds.isEmpty()) List.copyOf(feeds).forEach(Feed::tick);
-        if (calls.isEmpty() || nowNanos - earliestDeadlineNanos < 0) return;
-        List<Call<?>> late = new ArrayList<>();
-        earliestDeadlineNanos = nowNanos + TimeUnit.HOURS.toNanos(1);
-        for (Call<?> call : calls) {
-            if (nowNanos - call.deadlineNanos >= 0) late.add(call);
-            else if (call.deadlineNanos - earliestDeadlineNanos < 0) earliestDeadlineNanos = call.deadlineNanos;
-        }
-        // Under a backlog some deadline is always due, and the walk must not take the time that would clear it.
-        long restedNanos = nowNanos + Math.min(calls.size() * SWEEP_REST_NANOS_PER_CALL, LONGEST_SWEEP_REST_NANOS);
-        if (earliestDeadlineNanos - restedNanos < 0) earliestDeadlineNanos = restedNanos;
-        late.forEach(this::giveUp);
+        deadlines.expire(nowNanos);
     }
 
     final boolean isClosed() {
@@ -245,11 +203,7 @@ abstract class Route {
             if (closed) return;
             closed = true;
             loop.remove(this);
-            for (Call<?> call : List.copyOf(calls)) {
-                call.setBack(CLOSED);
-                giveUp(call);
-            }
-            onClosed();
+            deadlines.giveUpAll(CLOSING);
             List.copyOf(feeds).forEach(Feed::close);
             List.copyOf(nodes()).forEach(node -> node.close(CLOSED));
         });

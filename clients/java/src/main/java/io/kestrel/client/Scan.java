@@ -98,8 +98,8 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         }
 
         @Override
-        public EventPage parse(byte[] message) throws IOException {
-            return EventReader.page(message);
+        public EventPage parse(byte[] message, int length) throws IOException {
+            return EventReader.page(message, length);
         }
 
         @Override

@@ -21,7 +21,7 @@ final class SingleRoute extends Route {
 
     @Override
     void attemptFailed(Call<?> call, Node failed) {
-        giveUp(call);
+        call.giveUp(null);
     }
 
     @Override

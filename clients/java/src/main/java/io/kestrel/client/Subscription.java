@@ -97,8 +97,8 @@ public final class Subscription implements AutoCloseable {
         }
 
         @Override
-        public EventPage parse(byte[] message) throws IOException {
-            return EventReader.delivery(message);
+        public EventPage parse(byte[] message, int length) throws IOException {
+            return EventReader.delivery(message, length);
         }
 
         @Override

@@ -26,9 +26,9 @@ final class Unary {
         CompletableFuture<A> answer = new CompletableFuture<>();
         Stream.Listener listener = new Stream.Listener() {
             @Override
-            public void onMessage(byte[] message) {
+            public void onMessage(byte[] message, int length) {
                 node.answered();
-                answer.complete(method.parseResponse(new ByteArrayInputStream(message)));
+                answer.complete(method.parseResponse(new ByteArrayInputStream(message, 0, length)));
             }
 
             @Override

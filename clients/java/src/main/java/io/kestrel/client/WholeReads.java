@@ -19,27 +19,32 @@ import java.util.concurrent.CompletableFuture;
 final class WholeReads implements Store {
     private final Route route;
 
-    private final boolean hurried;
+    private final boolean ofDecisions;
 
-    /** @param hurried whether these are the reads of decisions */
-    WholeReads(Route route, boolean hurried) {
+    /** @param ofDecisions whether these are the reads of decisions */
+    WholeReads(Route route, boolean ofDecisions) {
         this.route = route;
-        this.hurried = hurried;
+        this.ofDecisions = ofDecisions;
     }
 
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, long deadlineNanos) {
-        return route.append(group, hurried, deadlineNanos);
+        return route.append(group, ofDecisions, deadlineNanos);
     }
 
     @Override
-    public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, long deadlineNanos) {
-        return route.lookUp(key, consistency, hurried, deadlineNanos);
+    public CompletableFuture<AppendResult> abandon(String key, long deadlineNanos) {
+        return route.abandon(key, ofDecisions, deadlineNanos).thenApply(answers -> answers.get(0));
+    }
+
+    @Override
+    public CompletableFuture<KeyLookup> lookUp(String key, long deadlineNanos) {
+        return route.lookUp(key, Consistency.FRESH, ofDecisions, deadlineNanos);
     }
 
     @Override
     public CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {
-        return route.read(read, hurried, deadlineNanos).thenCompose(first -> finish(read, first, 0, deadlineNanos));
+        return route.read(read, ofDecisions, deadlineNanos).thenCompose(first -> finish(read, first, 0, deadlineNanos));
     }
 
     private CompletableFuture<ReadResult> finish(Read read, ReadResult result, int from, long deadlineNanos) {
@@ -63,7 +68,7 @@ final class WholeReads implements Store {
         events.addAll(page.events());
         if (!hasMore(selection, page)) return CompletableFuture.completedFuture(Matches.of(events, page.truncated()));
         Selection rest = rest(selection, page.events(), head);
-        return route.read(Read.of(rest).with(Consistency.atLeast(head)), hurried, deadlineNanos)
+        return route.read(Read.of(rest).with(Consistency.atLeast(head)), ofDecisions, deadlineNanos)
                 .thenCompose(next -> follow(rest, next.first(), head, events, deadlineNanos));
     }
 

@@ -3,6 +3,8 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -91,6 +93,10 @@ class AppendTest {
             assertThat(client.append(SALE)).isInstanceOf(Unknown.class);
             assertThat(client.async().append(SALE).join()).isInstanceOf(Unknown.class);
             assertThat(node.append(SALE, timeout).join()).isInstanceOf(Unknown.class);
+            assertThat(client.abandon("order-17")).isInstanceOf(Unknown.class);
+            assertThat(client.decide(Decision.toAppend(SALE.events())))
+                    .isInstanceOfSatisfying(
+                            Outcome.Failed.class, failed -> assertThat(failed.answer()).isInstanceOf(Unknown.class));
             assertThatThrownBy(() -> client.count(Query.ALL)).isInstanceOf(UnavailableException.class);
 
             assertThat(released.complete(null)).as("it was still held up").isTrue();
@@ -108,6 +114,38 @@ class AppendTest {
         assertThat(giveUpAfter(2, refused, refused)).isEqualTo(BUSY);
         assertThat(giveUpAfter(2, unknown, refused)).isInstanceOf(Unknown.class);
         assertThat(giveUpAfter(2, refused)).isInstanceOf(Unknown.class);
+    }
+
+    @Test
+    void aDeclinedThatWasNotRecordedIsIgnoredOnceThereIsAnotherAttempt() {
+        Route route = new SingleRoute(cluster.runtime.nextLoop(), "unused:1", Credentials.none());
+        AppendCall call = AppendCall.of(route, Group.of(SALE.withNeverSent(true)), 0);
+        Answer declined = new Answer.ToAppend(
+                List.of(new AppendResult.Declined(new AppendResult.BrokenLimit(0, "", 1, 1), Position.of(1), false)));
+        call.attempts = 2;
+        call.countAsSent();
+        call.countAsSent();
+
+        assertThat(call.interpret(declined, 1)).isNull();
+        assertThat(call.interpret(declined, 2)).isNotNull();
+    }
+
+    @Test
+    void aCallersKeyIsNeverMarkedAsNeverSent() {
+        cluster.connectAndSettle().append(SALE.withNeverSent(true));
+
+        assertThat(cluster.received(Wire.Request::hasAppend)).singleElement().matches(sent -> !sent.getAppend().getNeverSent());
+    }
+
+    @Test
+    void abandoningClosesAKeyOrReportsItsCommit() {
+        KestrelClient client = cluster.connectAndSettle();
+        client.append(SALE);
+
+        assertThat(client.abandon(SALE.key())).isEqualTo(new Committed(Position.of(1), Position.of(1), true));
+        assertThat(client.abandon("order-18")).isInstanceOf(AppendResult.Declined.class);
+        assertThat(client.append(Append.of(Event.of("E")).withKey("order-18"))).isInstanceOf(AppendResult.Declined.class);
+        assertThat(client.abandon("")).isInstanceOf(Invalid.class);
     }
 
     @Test
@@ -268,12 +306,11 @@ class AppendTest {
         assertThat(cluster.requests).hasSize(2);
     }
 
-    private static AppendResult giveUpAfter(int attempts, Wire.Reply... replies) {
-        AppendCall call = new AppendCall(Group.of(SALE), 0);
-        for (int i = 0; i < attempts; i++) call.sent();
-        for (Wire.Reply reply : replies)
-            assertThat(call.interpret(Answer.of(reply))).isNull();
-        call.giveUp();
+    private AppendResult giveUpAfter(int attempts, Wire.Reply... replies) {
+        AppendCall call = AppendCall.of(new SingleRoute(cluster.runtime.nextLoop(), "unused:1", Credentials.none()), Group.of(SALE), 0);
+        for (int i = 0; i < attempts; i++) call.countAsSent();
+        for (Wire.Reply reply : replies) assertThat(call.interpret(Answer.of(reply), 1)).isNull();
+        call.giveUp(null);
         return call.answer.join().get(0);
     }
 }

@@ -3,9 +3,16 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.TimeUnit;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Rule;
+import io.kestrel.model.Group;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.client.decision.Outcome.KeyReused;
+import java.util.function.Function;
+import io.kestrel.client.decision.Facts;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
-import io.kestrel.client.decision.Limit;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Outcome.Accepted;
 import io.kestrel.client.decision.Outcome.Declined;
@@ -73,6 +80,66 @@ class DecideTest {
     }
 
     @Test
+    void aKeyThatCommittedOtherEventsIsNoSuccessWhetherTheDecisionSaysYesOrNo() {
+        client.decide(buy("A1", "fan:ada").withKey("order-17"));
+        var adas = new KeyReused<String>(
+                List.of(new StoredEvent(Position.of(1), 0, Event.of("Sold", "seat:A1", "fan:ada"))), 0);
+
+        assertThat(client.decide(buy("B2", "fan:bo").withKey("order-17"))).isEqualTo(adas);
+        assertThat(client.decide(buy("A1", "fan:bo").withKey("order-17"))).isEqualTo(adas);
+        assertThat(client.decide(use(CODE, 1).withKey("order-17"))).isEqualTo(adas);
+        assertThat(cluster.log.head()).isEqualTo(1);
+    }
+
+    @Test
+    void aNoStopsAnEarlierAttemptThatIsStillOnItsWay() {
+        // The withdrawal was decided behind a deposit in one group, so the later "no" breaks none of its conditions.
+        CompletableFuture<Group> delayed = new CompletableFuture<>();
+        cluster.onAppend = group -> {
+            if (group.members().size() > 1) {
+                delayed.complete(group);
+                return null;
+            }
+            start(client, List.of(move(100), move(-100).withKey("withdrawal")));
+            return cluster.log.append(group);
+        };
+        client.decide(move(0));
+        Group onItsWay = delayed.orTimeout(30, TimeUnit.SECONDS).join();
+
+        assertThat(cluster.connect(0).decide(move(-100).withKey("withdrawal"))).isInstanceOf(Declined.class);
+
+        assertThat(cluster.log.append(onItsWay).get(1)).isInstanceOf(AppendResult.Declined.class);
+    }
+
+    @Test
+    void aNoUsesUpTheCallersKey() {
+        cluster.log.add(Event.of("Sold", "seat:A1"));
+        client.decide(buy("A1").withKey("order-17"));
+        cluster.log.add(Event.of("Freed", "seat:A1"));
+
+        assertThat(((Failed<String>) client.decide(buy("A1").withKey("order-17"))).answer())
+                .isInstanceOf(AppendResult.Declined.class);
+        assertThat(client.decide(buy("A1").withKey("order-17").whenDeclined(declined -> "closed")))
+                .isEqualTo(new Declined<>("closed", Position.of(1), 0));
+    }
+
+    @Test
+    void onlyTheFirstSendingOfALoneAppendWithItsOwnKeyIsMarkedAsNeverSent() {
+        cluster.onAppend = group -> {
+            beforeNextAppend(() -> cluster.log.add(invoice(1)));
+            return group.answerAll(new AppendResult.Unknown("lost the lead"));
+        };
+
+        client.decide(nextInvoice());
+        client.decide(nextInvoice().withKey("order-17"));
+
+        assertThat(cluster.received(Wire.Request::hasAppend))
+                .map(sent -> sent.getAppend().getNeverSent())
+                .as("first, resent, decided again, and with the caller's key")
+                .containsExactly(true, false, false, false);
+    }
+
+    @Test
     void aDecisionThatIsNeverBegunKeepsItsKey() {
         ClientRuntime runtime = ClientRuntime.start(1);
         KestrelClient closed =
@@ -86,11 +153,11 @@ class DecideTest {
     }
 
     @Test
-    void doesNotLookUpAKeyOfItsOwn() {
+    void needNotAbandonAKeyOfItsOwn() {
         cluster.log.add(Event.of("Sold", "seat:A1"));
 
         assertThat(client.decide(buy("A1"))).isInstanceOf(Declined.class);
-        assertThat(cluster.received(Wire.Request::hasLookUp)).isEmpty();
+        assertThat(cluster.received(request -> request.hasLookUp() || request.hasAbandon())).isEmpty();
     }
 
     @ParameterizedTest
@@ -105,14 +172,70 @@ class DecideTest {
     }
 
     @Test
-    void aLimitToleratesExactlyTheRivalsThatLeaveRoom() {
+    void aLimitIsLeftToTheStoreAndNeedsNoRead() {
         cluster.log.add(used(), used(), used(), Event.of("Returned"));
         beforeNextAppend(() -> cluster.log.add(used(), used(), used(), used(), used(), used()));
-        assertThat(client.decide(use(CODE, 2)).conflicts()).isZero();
 
-        cluster.log.add(Event.of("Returned"), Event.of("Returned"));
-        beforeNextAppend(() -> cluster.log.add(used()));
-        assertThat(client.decide(use(CODE, 2))).isEqualTo(new Declined<>("used up", Position.of(15), 1));
+        assertThat(client.decide(use(CODE, 2))).isInstanceOf(Accepted.class);
+        assertThat(client.decide(use(CODE, 1))).isEqualTo(new Declined<>("used up", Position.of(12), 0));
+        assertThat(client.stats().reads()).isZero();
+    }
+
+    @Test
+    void aSwapAtTheLimitPasses() {
+        client.decide(use(CODE, 10));
+
+        assertThat(client.decide(Decision.<String>toAppend(Event.of("Returned"), used()).within(CODE, "used up")))
+                .isInstanceOf(Accepted.class);
+    }
+
+    @Test
+    void aLimitsSizeMayComeFromAFactWhichIsGuarded() {
+        Fact<Long> seats = Fact.count(Query.ofTypes("SeatAdded"));
+        Function<Facts, Limit> capacity = facts -> Limit.atMost(facts.get(seats), Query.ofTypes("Used"));
+        Decision<String> entry = Decision.given(seats)
+                .<String>then(facts -> Verdict.append(used()))
+                .within(CODE, "used up")
+                .within(capacity, "full");
+
+        assertThat(client.decide(entry)).isEqualTo(new Declined<>("full", Position.START, 0));
+        beforeNextAppend(() -> cluster.log.add(Event.of("SeatAdded")));
+        assertThat(client.decide(entry)).isInstanceOf(Accepted.class);
+    }
+
+    @Test
+    void aRuleOfTheStoreDeclinesADecisionThatKnowsNothingOfIt() {
+        cluster.log.rules = List.of(Rule.onTag("one-holder", "seat:A1", 1, "Sold"));
+        Decision<String> bare = Decision.toAppend(Event.of("Sold", "seat:A1"));
+        client.decide(bare);
+
+        assertThat(((Failed<String>) client.decide(bare)).answer()).isInstanceOf(AppendResult.Declined.class);
+        assertThat(client.decide(bare.whenDeclined(declined -> "taken")))
+                .isEqualTo(new Declined<>("taken", Position.of(1), 0));
+    }
+
+    @Test
+    void aDecisionDoesNotWaitForAHotOneWithWhichItOnlySharesAFactThatNeitherChanges() {
+        cluster.onAppend = group -> group.members().get(0).events().get(0).tags().contains("page:hot")
+                ? null
+                : cluster.log.append(group);
+        var hot = start(client, Collections.nCopies(100, edit("page:hot")));
+        FakeCluster.await(() -> cluster.nodes.get(0).appends.get() == 1);
+
+        assertThat(together(client, List.of(edit("page:1"), edit("page:2")))).allMatch(Accepted.class::isInstance);
+        assertThat(hot).noneMatch(CompletableFuture::isDone);
+        assertThat(cluster.nodes.get(0).appends).hasValue(3);
+    }
+
+    @Test
+    void decisionsThatWaitedForAFactToBeChangedGoTheirOwnWaysAfterwards() {
+        Fact<Long> flag = Fact.count(Query.tagged("flag"));
+        List<Decision<String>> decisions = new ArrayList<>();
+        decisions.add(Decision.given(flag).then(facts -> Verdict.append(Event.of("Flipped", "flag"))));
+        for (int page = 0; page < 30; page++) decisions.add(edit("page:" + page));
+
+        assertThat(together(client, decisions)).allMatch(Accepted.class::isInstance);
+        assertThat(cluster.received(Wire.Request::hasGroup)).hasSizeLessThanOrEqualTo(1);
     }
 
     @Test
@@ -124,7 +247,7 @@ class DecideTest {
                 .isEqualTo(LongStream.rangeClosed(1, 51)
                         .mapToObj(DecideTest::invoice)
                         .toList());
-        assertThat(client.stats()).as("three waves, and one lost attempt").isEqualTo(new ClientStats(4, 3, 0, 1, 1));
+        assertThat(client.stats().appends()).as("one lost attempt, and groups of 4, 16 and 30").isEqualTo(4);
     }
 
     @Test
@@ -155,15 +278,19 @@ class DecideTest {
 
     @Test
     void aNoThatRestsOnAnEarlierMemberWaitsToSeeWhetherThatOneCommits() {
-        // The first takes the last use, on a fresh read, but loses its seat. The second must then get that use.
-        Limit lastOne = Limit.atMost(1, Query.typeAndTags("Sold", "fan:ada")).withPlainCondition();
+        // The second takes the last use, on a fresh read, but loses its seat. The third must then get that use.
         cluster.log.add(Event.of("Sold", "seat:A1"), Event.of("Sold", "seat:A2"));
         cluster.log.add(Event.of("Freed", "seat:A1"), Event.of("Freed", "seat:A2"));
-        cluster.nodes.get(0).headAtMost = 2;
-        beforeNextAppend(() -> cluster.log.add(Event.of("Sold", "seat:A1", "fan:rival")));
+        cluster.onAppend = group -> {
+            if (group.members().get(0).events().get(0).tags().contains("seat:A1")) {
+                cluster.onAppend = cluster.log::append;
+                cluster.log.add(Event.of("Sold", "seat:A1", "fan:rival"));
+            }
+            return cluster.log.append(group);
+        };
 
-        var outcomes = together(
-                client, List.of(buy("A1").within(lastOne, "used up"), buy("A2").within(lastOne, "used up")));
+        var outcomes = together(client, List.of(buyCounting("A0", "fan:ada", Query.tagged("fan:ada"), 2), buyCounting("A1", "fan:ada", Query.tagged("fan:ada"), 2), buyCounting("A2", "fan:ada", Query.tagged("fan:ada"), 2)))
+                .subList(1, 3);
 
         assertThat(outcomes.get(0)).isInstanceOf(Declined.class);
         assertThat(outcomes.get(1)).isInstanceOf(Accepted.class);
@@ -213,51 +340,44 @@ class DecideTest {
     }
 
     @Test
-    void aCrowdOnALargeLimitWastesFewAppendsAndSharesItsRefusalsReads() {
+    void aCrowdOnALimitSendsOneAppendEachAndUnitsThatComeBackHoldNobodyUp() {
         Limit hundred = Limit.atMost(100, Query.ofTypes("Used")).less(Query.ofTypes("Returned"));
+        AtomicInteger appends = new AtomicInteger();
+        cluster.onAppend = group -> {
+            if (appends.incrementAndGet() % 100 == 50 && appends.get() > 100) cluster.log.add(Event.of("Returned"));
+            return cluster.log.append(group);
+        };
 
         var outcomes = together(client, Collections.nCopies(2000, use(hundred, 1)));
 
-        assertThat(outcomes)
-                .filteredOn(Accepted.class::isInstance)
-                .hasSize(100)
-                .allMatch(sale -> sale.conflicts() == 0);
-        assertThat(outcomes).filteredOn(Declined.class::isInstance).hasSize(1900);
-        assertThat(client.stats().appends()).isLessThanOrEqualTo(204);
-        assertThat(client.stats().reads()).isLessThan(400);
-
-        cluster.log.add(Event.of("Returned"));
-        assertThat(client.decide(use(hundred, 1))).isInstanceOf(Accepted.class);
+        assertThat(outcomes).filteredOn(Accepted.class::isInstance).hasSize(119);
+        assertThat(outcomes).filteredOn(Declined.class::isInstance).hasSize(1881);
+        assertThat(client.stats()).isEqualTo(new ClientStats(2000, 0, 0, 0, 1));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCrowdBeginsWithASmallWaveAndIsAnsweredWhenItsClientCloses(boolean plain) {
-        Limit uses = Limit.atMost(1000, Query.ofTypes("Used"));
-        AtomicInteger members = new AtomicInteger();
-        CompletableFuture<Void> sent = new CompletableFuture<>();
+    void aCrowdBeginsWithFewAppendsAndIsAnsweredWhenItsClientCloses(boolean serial) {
+        CompletableFuture<Group> sent = new CompletableFuture<>();
         cluster.onAppend = group -> {
-            members.addAndGet(group.members().size());
-            sent.complete(null);
+            sent.complete(group);
             return null;
         };
         KestrelClient own = cluster.connect(0);
-        var crowd = start(own, Collections.nCopies(500, use(plain ? uses.withPlainCondition() : uses, 1)));
-        sent.join();
 
+        var crowd = start(own, Collections.nCopies(500, serial ? nextInvoice() : use(CODE, 1)));
+        assertThat(sent.join().members()).hasSize(1);
         own.close();
 
         assertThat(crowd).map(CompletableFuture::join).allMatch(Failed.class::isInstance);
-        assertThat(members.get()).isLessThan(50);
     }
 
     @Test
-    void aDecisionWaitingAtALargeLimitIsRefusedAtItsOwnDeadline() {
+    void aDecisionWaitingBehindACrowdIsRefusedAtItsOwnDeadline() {
         cluster.onAppend = group -> null;
-        Decision<String> buyer = use(Limit.atMost(100, Query.ofTypes("Used")), 1);
-        start(client, Collections.nCopies(10, buyer));
+        start(client, Collections.nCopies(10_000, use(CODE, 1)));
 
-        Outcome<String> waiting = client.withTimeout(Duration.ofMillis(100)).decide(buyer);
+        Outcome<String> waiting = client.withTimeout(Duration.ofMillis(100)).decide(use(CODE, 1));
 
         assertThat(((Failed<String>) waiting).answer()).isInstanceOf(AppendResult.Refused.class);
     }
@@ -266,17 +386,17 @@ class DecideTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCrowdGetsExactlyTheLimitAndBreaksNoRule(boolean plain) {
-        Limit uses = Limit.atMost(60, Query.ofTypes("Sold"));
-        Limit code = plain ? uses.withPlainCondition() : uses;
         Random random = new Random(7);
         List<CompletableFuture<Outcome<String>>> outcomes = new ArrayList<>();
         for (int server = 0; server < 6; server++) {
             List<Decision<String>> buyers = new ArrayList<>();
             for (int i = 0; i < 50; i++) {
                 String fan = "fan:" + random.nextInt(40);
-                buyers.add(buy("S" + random.nextInt(120), fan)
-                        .within(Limit.atMost(2, Query.tagged(fan)), "greedy")
-                        .within(code, "used up"));
+                String seat = "S" + random.nextInt(120);
+                Decision<String> buyer = plain
+                        ? buyCounting(seat, fan, Query.ofTypes("Sold"), 60)
+                        : buy(seat, fan).within(Limit.atMost(60, Query.ofTypes("Sold")), "used up");
+                buyers.add(buyer.within(Limit.atMost(2, Query.tagged(fan)), "greedy"));
             }
             outcomes.addAll(start(cluster.connect(0), buyers));
         }
@@ -299,11 +419,37 @@ class DecideTest {
     }
 
     private static Decision<String> buy(String seat, String fan) {
-        Fact<Boolean> taken = Fact.latest(Query.tagged("seat:" + seat))
-                .map(last -> last.isPresent() && last.get().type().equals("Sold"));
+        Fact<Boolean> taken = taken(seat);
         return Decision.given(taken)
                 .then(facts ->
                         facts.get(taken) ? Verdict.no("taken") : Verdict.append(Event.of("Sold", "seat:" + seat, fan)));
+    }
+
+    /** With plain conditions only. */
+    private static Decision<String> buyCounting(String seat, String fan, Query limited, int most) {
+        Fact<Boolean> taken = taken(seat);
+        Fact<Long> used = Fact.count(limited);
+        return Decision.given(taken, used).then(facts -> {
+            if (facts.get(taken)) return Verdict.no("taken");
+            return facts.get(used) >= most ? Verdict.no("used up") : Verdict.append(Event.of("Sold", "seat:" + seat, fan));
+        });
+    }
+
+    private static Fact<Boolean> taken(String seat) {
+        return Fact.latest(Query.tagged("seat:" + seat)).map(last -> last.isPresent() && last.get().type().equals("Sold"));
+    }
+
+    private static Decision<String> move(long amount) {
+        Fact<Long> balance = Fact.fold(Query.tagged("account"), 0L, (sum, event) -> sum + Long.parseLong(event.data().asText()));
+        return Decision.given(balance)
+                .then(facts -> facts.get(balance) + amount < 0
+                        ? Verdict.no("insufficient funds")
+                        : Verdict.append(Event.of("Moved", "account").withData(Long.toString(amount))));
+    }
+
+    private static Decision<String> edit(String page) {
+        return Decision.given(Fact.count(Query.tagged("flag")), Fact.latest(Query.tagged(page)))
+                .then(facts -> Verdict.append(Event.of("Edited", page)));
     }
 
     private static Decision<String> nextInvoice() {

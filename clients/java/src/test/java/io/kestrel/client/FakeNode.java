@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,6 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     final AtomicLong eventsStreamed = new AtomicLong();
 
     volatile boolean voter = true;
-    volatile int readMillis;
 
     /** It hands over, and says to whom. */
     volatile @Nullable FakeNode heir;
@@ -151,9 +149,11 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
             List<AppendResult> answers = cluster.onAppend.apply(group);
             if (answers != null && request.hasAppend()) reply.setAppend(ToWire.appendResult(answers.get(0)));
             if (answers != null && request.hasGroup()) reply.setGroup(ToWire.groupResult(answers));
+        } else if (request.hasAbandon()) {
+            Group abandoning = Group.abandoning(request.getAbandon().getKey());
+            if (!cutOff) reply.setAppend(ToWire.appendResult(cluster.log.append(abandoning).get(0)));
         } else if (request.hasRead()) {
             reads.incrementAndGet();
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(readMillis));
             Read read = FromWire.read(request.getRead());
             long head = headFor(read.consistency());
             if (head < 0) return;

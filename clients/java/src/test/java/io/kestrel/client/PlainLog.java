@@ -1,5 +1,8 @@
 package io.kestrel.client;
 
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
@@ -30,6 +33,8 @@ final class PlainLog {
     private final List<StoredEvent> events = new ArrayList<>();
     private final Map<String, Committed> keys = new HashMap<>();
 
+    private final Map<String, Declined> closedKeys = new HashMap<>();
+    volatile List<Rule> rules = List.of();
     volatile int mostMissed = 1000;
 
     synchronized long head() {
@@ -52,6 +57,7 @@ final class PlainLog {
             AppendResult answer = repeat(member);
             if (answer == null && failed >= 0) answer = new Conflict(new FailedMember(failed));
             if (answer == null) answer = conflict(group.shared().clauses(), start, member);
+            if (answer == null) answer = decline(member);
             if (answer == null) answer = commit(member);
             else if (failed < 0) failed = answers.size();
             answers.add(answer);
@@ -78,10 +84,10 @@ final class PlainLog {
 
     private @Nullable AppendResult repeat(Append append) {
         Committed earlier = keys.get(append.key());
-        if (earlier == null) return null;
+        if (earlier == null) return closedKeys.get(append.key());
         List<Event> stored = events().subList(
                         (int) earlier.first().value() - 1, (int) earlier.last().value());
-        if (stored.equals(append.events())) return new Committed(earlier.first(), earlier.last(), true);
+        if (append.isAbandon() || stored.equals(append.events())) return new Committed(earlier.first(), earlier.last(), true);
         return new Invalid(Invalid.Kind.KEY_REUSED, "key", "was used for other events");
     }
 
@@ -107,6 +113,33 @@ final class PlainLog {
                 .toList();
         return new Missed(
                 all.subList(0, Math.min(all.size(), mostMissed)), Position.of(head()), all.size() > mostMissed);
+    }
+
+    private @Nullable Declined decline(Append append) {
+        AppendResult.Reason reason = append.isAbandon() ? new AppendResult.Abandoned() : brokenLimitOrRule(append);
+        if (reason == null) return null;
+        Declined declined = new Declined(reason, Position.of(head()), false);
+        if (!append.neverSent()) closedKeys.put(append.key(), declined.asDuplicate());
+        return declined;
+    }
+
+    /** Only rules on one tag, and with no returns. */
+    private AppendResult.@Nullable Reason brokenLimitOrRule(Append append) {
+        for (int i = 0; i < append.limits().size(); i++) {
+            Limit limit = append.limits().get(i);
+            if (breaks(append, limit))
+                return new AppendResult.BrokenLimit(i, limit.tag(), limit.change(events()), limit.atMost());
+        }
+        for (Rule rule : rules) {
+            Limit limit = Limit.atMost(rule.atMost(), Query.of(new Query.Item(rule.taken(), List.of(rule.tag()))));
+            if (breaks(append, limit))
+                return new AppendResult.BrokenRule(rule.name(), rule.tag(), limit.change(events()), rule.atMost());
+        }
+        return null;
+    }
+
+    private boolean breaks(Append append, Limit limit) {
+        return !Limit.allows(limit.change(events()), limit.change(append.events()), limit.atMost());
     }
 
     private Committed commit(Append append) {

@@ -1,5 +1,8 @@
 package io.kestrel.tickets;
 
+import io.kestrel.client.decision.Facts;
+import io.kestrel.model.Limit;
+import java.util.Optional;
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
@@ -69,31 +72,74 @@ public final class BoxOffice {
         return client.append(Append.of(TicketEvents.activity(fan, show, data)));
     }
 
-    /** The three rules. What they read is the same size however long a seat's or a fan's history is. */
     private Decision<Refusal> take(Order order, List<Event> events) {
-        List<Fact<Boolean>> free = new ArrayList<>();
-        for (String seat : order.seats()) {
-            free.add(Fact.latest(TicketEvents.ofSeat(order.show(), seat))
-                    .map(latest -> latest.map(TicketEvents::freesSeat).orElse(true)));
-        }
-        Decision<Refusal> decision = Decision.given(free)
-                .<Refusal>then(facts -> {
-                    for (Fact<Boolean> seatIsFree : free) {
-                        if (!facts.get(seatIsFree)) return Verdict.no(Refusal.SEAT_TAKEN);
-                    }
-                    return Verdict.append(events);
-                })
-                .within(TicketEvents.ticketsOf(order.fan(), rules), Refusal.FAN_LIMIT);
-        if (order.promo() != null) {
-            var uses = TicketEvents.usesOf(order.promo(), rules);
-            decision = decision.within(
-                    checks == Checks.PLAIN_CONDITIONS ? uses.withPlainCondition() : uses, Refusal.PROMO_USED_UP);
-        }
+        Decision<Refusal> decision = switch (checks) {
+            case RULES -> Decision.toAppend(events);
+            case CONDITIONS -> withinLimits(order, events);
+            case PLAIN_CONDITIONS -> countingEverything(order, events);
+        };
+        decision = decision.whenDeclined(Rules::refusal);
         return order.key() == null ? decision : decision.withKey(order.key());
     }
 
+    /** It reads one event a seat, however long the history is. The store works out the fan's and the code's balances. */
+    private Decision<Refusal> withinLimits(Order order, List<Event> events) {
+        List<Fact<Optional<Event>>> seats = latestOnEachSeat(events);
+        Decision<Refusal> decision = Decision.given(seats)
+                .<Refusal>then(facts -> anyIsTaken(seats, facts) ? Verdict.no(Refusal.SEAT_TAKEN) : Verdict.append(events))
+                .within(TicketEvents.ticketsOf(order.fan(), rules), Refusal.FAN_LIMIT);
+        if (order.promo() == null) return decision;
+        return decision.within(TicketEvents.usesOf(order.promo(), rules), Refusal.PROMO_USED_UP);
+    }
+
+    /** Each balance is a fact here, so any rival on the fan or the code is a conflict, even while there is room for both. */
+    private Decision<Refusal> countingEverything(Order order, List<Event> events) {
+        List<Fact<Optional<Event>>> seats = latestOnEachSeat(events);
+        Counted fan = Counted.of(TicketEvents.ticketsOf(order.fan(), rules));
+        Counted code = order.promo() == null ? null : Counted.of(TicketEvents.usesOf(order.promo(), rules));
+        List<Fact<?>> all = new ArrayList<>(seats);
+        all.addAll(fan.facts());
+        if (code != null) all.addAll(code.facts());
+        return Decision.given(all).then(facts -> {
+            if (anyIsTaken(seats, facts)) return Verdict.no(Refusal.SEAT_TAKEN);
+            if (fan.room(facts) < events.size()) return Verdict.no(Refusal.FAN_LIMIT);
+            if (code != null && code.room(facts) < events.size()) return Verdict.no(Refusal.PROMO_USED_UP);
+            return Verdict.append(events);
+        });
+    }
+
+    private record Counted(Fact<Long> taken, Fact<Long> returned, long atMost) {
+        static Counted of(Limit limit) {
+            return new Counted(Fact.count(limit.taken()), Fact.count(limit.returned()), limit.atMost());
+        }
+
+        List<Fact<Long>> facts() {
+            return List.of(taken, returned);
+        }
+
+        long room(Facts facts) {
+            return atMost - facts.get(taken) + facts.get(returned);
+        }
+    }
+
+    private static List<Fact<Optional<Event>>> latestOnEachSeat(List<Event> events) {
+        List<Fact<Optional<Event>>> seats = new ArrayList<>(events.size());
+        for (int i = 0; i < events.size(); i++) seats.add(Fact.latest(Query.tagged(TicketEvents.seatOf(events.get(i)))));
+        return seats;
+    }
+
+    private static boolean anyIsTaken(List<Fact<Optional<Event>>> seats, Facts facts) {
+        for (Fact<Optional<Event>> seat : seats) {
+            Optional<Event> latest = facts.get(seat);
+            if (latest.isPresent() && !TicketEvents.freesSeat(latest.get())) return true;
+        }
+        return false;
+    }
+
     /**
-     * While a booking has its seats, the next event on them can only be its own next step, so that step needs no read. The
+     * A rule counts, and does not know whose seat it is. So these steps carry a condition however holds are checked.
+     *
+     * <p>While a booking has its seats, the next event on them can only be its own next step, so that step needs no read. The
      * condition begins just before the booking's own events, and so also fails if they are not the step that this one follows.
      *
      * @param forbidden every step but the ones that this may follow
@@ -102,7 +148,7 @@ public final class BoxOffice {
         Order order = booking.order();
         Query.Item[] seats = new Query.Item[order.seats().size()];
         for (int i = 0; i < seats.length; i++)
-            seats[i] = new Query.Item(forbidden, List.of(events.get(i).tags().get(0)));
+            seats[i] = new Query.Item(forbidden, List.of(TicketEvents.seatOf(events.get(i))));
         Position before = Position.of(booking.at().value() - seats.length);
         String key = order.key() == null
                 ? Keys.next()

@@ -1,6 +1,6 @@
 package io.kestrel.tickets;
 
-import io.kestrel.client.decision.Limit;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
@@ -72,6 +72,11 @@ public final class TicketEvents {
         return limit(rules.usesPerPromo(), PROMO + promo);
     }
 
+    /** The seat's tag in one of these events. */
+    static String seatOf(Event step) {
+        return step.tags().get(0);
+    }
+
     static boolean freesSeat(Event event) {
         return RETURNING.contains(event.type());
     }
@@ -90,8 +95,7 @@ public final class TicketEvents {
 
     private static Limit limit(long most, String tag) {
         List<String> tags = List.of(tag);
-        return Limit.atMost(most, Query.of(new Query.Item(TAKING, tags)))
-                .less(Query.of(new Query.Item(RETURNING, tags)));
+        return new Limit(Query.of(new Query.Item(TAKING, tags)), Query.of(new Query.Item(RETURNING, tags)), most);
     }
 
     private static List<Event> forEachSeat(String type, Order order) {

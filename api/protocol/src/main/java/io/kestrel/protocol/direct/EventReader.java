@@ -25,8 +25,8 @@ public final class EventReader {
 
     private EventReader() {}
 
-    public static EventPage delivery(byte[] message) throws IOException {
-        ProtoReader in = new ProtoReader(message);
+    public static EventPage delivery(byte[] message, int length) throws IOException {
+        ProtoReader in = new ProtoReader(message, length);
         List<StoredEvent> events = new ArrayList<>();
         long through = 0;
         String history = "";
@@ -42,8 +42,8 @@ public final class EventReader {
         return new EventPage(Matches.of(events, false), Position.of(through), history);
     }
 
-    public static EventPage page(byte[] message) throws IOException {
-        ProtoReader in = new ProtoReader(message);
+    public static EventPage page(byte[] message, int length) throws IOException {
+        ProtoReader in = new ProtoReader(message, length);
         Matches matches = NOTHING;
         long head = 0;
         String history = "";
@@ -77,10 +77,11 @@ public final class EventReader {
             }
         }
         in.leave(outer);
+        if (events == null && count == 0 && !truncated) return NOTHING;
         return new Matches(events == null ? List.of() : events, count, truncated);
     }
 
-    private static StoredEvent stored(ProtoReader in) throws IOException {
+    static StoredEvent stored(ProtoReader in) throws IOException {
         long position = 0;
         long timestampMillis = 0;
         Event event = null;

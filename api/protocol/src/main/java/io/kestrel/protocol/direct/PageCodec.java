@@ -11,9 +11,9 @@ import java.util.function.BiConsumer;
 /** The streaming methods of {@code kestrel.v1.Store}, with {@link EventPage} in place of their generated answers. */
 public final class PageCodec {
     public static final MethodDescriptor<Wire.SubscribeRequest, EventPage> SUBSCRIBE =
-            answering(StoreGrpc.getSubscribeMethod(), PageCodec::writeDelivery, EventReader::delivery);
+            answering(StoreGrpc.getSubscribeMethod(), PageCodec::writeDelivery, bytes -> EventReader.delivery(bytes, bytes.length));
     public static final MethodDescriptor<Wire.ScanRequest, EventPage> SCAN =
-            answering(StoreGrpc.getScanMethod(), PageCodec::writePage, EventReader::page);
+            answering(StoreGrpc.getScanMethod(), PageCodec::writePage, bytes -> EventReader.page(bytes, bytes.length));
 
     private interface Reader {
         EventPage read(byte[] message) throws IOException;

@@ -15,9 +15,9 @@ final class ProtoReader {
     private int offset;
     private int limit;
 
-    ProtoReader(byte[] bytes) {
+    ProtoReader(byte[] bytes, int length) {
         this.bytes = bytes;
-        limit = bytes.length;
+        limit = length;
     }
 
     int offset() {

@@ -15,43 +15,48 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the {@code Replies} of one stream. Only the two commonest answers, Committed and a read's result, are read here.
- * Everything else goes to the generated parser.
+ * Reads the {@code Replies} of one stream. The answers that a purchase gets, in a crowd too, are read here. The rest go to
+ * the generated parser.
  */
 public final class RepliesReader {
-    public record Reply(long id, Answer answer) {}
-
-    /** @param news all that the message says about the node and the cluster; its own replies are to be ignored */
-    public record Message(List<Reply> replies, Wire.Replies news) {}
+    public interface Handler {
+        void onReply(long id, Answer answer);
+    }
 
     // A follower names the leader in every message, so the same news comes again and again.
     private byte[] newsBytes = {};
     private Wire.Replies news = Wire.Replies.getDefaultInstance();
 
-    public Message read(byte[] message) throws IOException {
-        ProtoReader in = new ProtoReader(message);
-        List<Reply> replies = new ArrayList<>(2);
-        int newsFrom = message.length;
-        int newsTo = message.length;
+    /** All that the message says about the node and the cluster. The result's own replies are to be ignored. */
+    public Wire.Replies news(byte[] message, int length) throws IOException {
+        ProtoReader in = new ProtoReader(message, length);
+        int newsFrom = length;
+        int newsTo = length;
         while (in.hasMore()) {
             int from = in.offset();
             int tag = in.tag();
-            if (tag == (Wire.Replies.REPLIES_FIELD_NUMBER << 3 | SIZED)) {
-                replies.add(reply(in, message));
-            } else {
-                in.skip(tag);
-                newsFrom = Math.min(newsFrom, from);
-                newsTo = in.offset();
-            }
+            in.skip(tag);
+            if (tag == (Wire.Replies.REPLIES_FIELD_NUMBER << 3 | SIZED)) continue;
+            newsFrom = Math.min(newsFrom, from);
+            newsTo = in.offset();
         }
         if (!Arrays.equals(message, newsFrom, newsTo, newsBytes, 0, newsBytes.length)) {
             news = Wire.Replies.parser().parseFrom(message, newsFrom, newsTo - newsFrom);
             newsBytes = Arrays.copyOfRange(message, newsFrom, newsTo);
         }
-        return new Message(replies, news);
+        return news;
     }
 
-    private static Reply reply(ProtoReader in, byte[] message) throws IOException {
+    public static void replies(byte[] message, int length, Handler handler) throws IOException {
+        ProtoReader in = new ProtoReader(message, length);
+        while (in.hasMore()) {
+            int tag = in.tag();
+            if (tag == (Wire.Replies.REPLIES_FIELD_NUMBER << 3 | SIZED)) reply(in, message, handler);
+            else in.skip(tag);
+        }
+    }
+
+    private static void reply(ProtoReader in, byte[] message, Handler handler) throws IOException {
         int outer = in.enter();
         int from = in.offset();
         long id = 0;
@@ -67,38 +72,19 @@ public final class RepliesReader {
             }
         }
         in.leave(outer);
-        if (answer != null) return new Reply(id, answer);
-        Wire.Reply other = Wire.Reply.parser().parseFrom(message, from, in.offset() - from);
-        return new Reply(other.getId(), Answer.of(other));
+        if (answer != null) {
+            handler.onReply(id, answer);
+        } else {
+            Wire.Reply other = Wire.Reply.parser().parseFrom(message, from, in.offset() - from);
+            handler.onReply(other.getId(), Answer.of(other));
+        }
     }
 
     private static @Nullable Answer commonAnswer(ProtoReader in, int tag) throws IOException {
         if (tag == (Wire.Reply.READ_FIELD_NUMBER << 3 | SIZED)) return new Answer.ToRead(readResult(in));
         if (tag != (Wire.Reply.APPEND_FIELD_NUMBER << 3 | SIZED)) return null;
-        int outer = in.enter();
-        boolean isCommitted = in.hasMore() && in.tag() == (Wire.AppendResult.COMMITTED_FIELD_NUMBER << 3 | SIZED);
-        AppendResult committed = isCommitted ? committed(in) : null;
-        boolean alone = !in.hasMore();
-        in.leave(outer);
-        return committed != null && alone ? new Answer.ToAppend(List.of(committed)) : null;
-    }
-
-    private static AppendResult committed(ProtoReader in) throws IOException {
-        long first = 0;
-        long last = 0;
-        boolean duplicate = false;
-        int outer = in.enter();
-        while (in.hasMore()) {
-            int tag = in.tag();
-            switch (tag) {
-                case Wire.Committed.FIRST_FIELD_NUMBER << 3 | VARINT -> first = in.number();
-                case Wire.Committed.LAST_FIELD_NUMBER << 3 | VARINT -> last = in.number();
-                case Wire.Committed.DUPLICATE_FIELD_NUMBER << 3 | VARINT -> duplicate = in.number() != 0;
-                default -> in.skip(tag);
-            }
-        }
-        in.leave(outer);
-        return new AppendResult.Committed(Position.of(first), Position.of(last), duplicate);
+        AppendResult result = AppendResultReader.read(in);
+        return result == null ? null : new Answer.ToAppend(List.of(result));
     }
 
     private static ReadResult readResult(ProtoReader in) throws IOException {

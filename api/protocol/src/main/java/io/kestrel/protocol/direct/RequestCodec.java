@@ -1,5 +1,6 @@
 package io.kestrel.protocol.direct;
 
+import java.util.List;
 import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
@@ -9,71 +10,53 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.protocol.Wire;
 
-/** Writes the {@code call} of a {@code Request}: the part that is the same in every attempt. */
-public final class RequestCodec {
-    private static final ThreadLocal<ProtoWriter> SCRATCH = ThreadLocal.withInitial(() -> new ProtoWriter(1024));
-
+/** Writes the {@code call} of a {@code Request}. It loops by index, since an iterator would be an object. */
+final class RequestCodec {
     private RequestCodec() {}
 
-    public static byte[] append(Append append) {
-        ProtoWriter out = SCRATCH.get().clear();
+    static void append(ProtoWriter out, Append append) {
         write(out, Wire.Request.APPEND_FIELD_NUMBER, append);
-        return taken(out);
     }
 
-    public static byte[] group(Group group) {
-        ProtoWriter out = SCRATCH.get().clear();
+    static void group(ProtoWriter out, Group group) {
         int mark = out.begin(Wire.Request.GROUP_FIELD_NUMBER);
         write(out, Wire.Group.SHARED_FIELD_NUMBER, group.shared());
         for (Append member : group.members()) write(out, Wire.Group.MEMBERS_FIELD_NUMBER, member);
         out.end(mark);
-        return taken(out);
     }
 
-    public static byte[] read(Read read) {
-        ProtoWriter out = SCRATCH.get().clear();
+    static void read(ProtoWriter out, List<Selection> selections, Consistency consistency) {
         int mark = out.begin(Wire.Request.READ_FIELD_NUMBER);
-        for (Selection selection : read.selections()) write(out, Wire.Read.SELECTIONS_FIELD_NUMBER, selection);
-        write(out, Wire.Read.AT_LEAST_FIELD_NUMBER, read.consistency());
+        for (int i = 0; i < selections.size(); i++) write(out, Wire.Read.SELECTIONS_FIELD_NUMBER, selections.get(i));
+        write(out, Wire.Read.AT_LEAST_FIELD_NUMBER, consistency);
         out.end(mark);
-        return taken(out);
     }
 
-    public static byte[] lookUp(String key, Consistency consistency) {
-        ProtoWriter out = SCRATCH.get().clear();
+    static void lookUp(ProtoWriter out, String key, Consistency consistency) {
         int mark = out.begin(Wire.Request.LOOK_UP_FIELD_NUMBER);
         out.text(Wire.LookUp.KEY_FIELD_NUMBER, key);
         write(out, Wire.LookUp.AT_LEAST_FIELD_NUMBER, consistency);
         out.end(mark);
-        return taken(out);
     }
 
-    public static byte[] abandon(String key) {
-        ProtoWriter out = SCRATCH.get().clear();
+    static void abandon(ProtoWriter out, String key) {
         int mark = out.begin(Wire.Request.ABANDON_FIELD_NUMBER);
         out.text(Wire.Abandon.KEY_FIELD_NUMBER, key);
         out.end(mark);
-        return taken(out);
-    }
-
-    /** Clears the writer now too, or an idle thread would hold on to its last large request. */
-    private static byte[] taken(ProtoWriter out) {
-        byte[] request = out.toByteArray();
-        out.clear();
-        return request;
     }
 
     private static void write(ProtoWriter out, int field, Append append) {
         int mark = out.begin(field);
-        for (Event event : append.events()) EventCodec.write(out, Wire.Append.EVENTS_FIELD_NUMBER, event);
+        List<Event> events = append.events();
+        for (int i = 0; i < events.size(); i++) EventCodec.write(out, Wire.Append.EVENTS_FIELD_NUMBER, events.get(i));
         write(out, Wire.Append.CONDITION_FIELD_NUMBER, append.condition());
         out.text(Wire.Append.KEY_FIELD_NUMBER, append.key());
         out.flag(Wire.Append.WANTS_MISSED_FIELD_NUMBER, append.wantsMissed());
-        for (Limit limit : append.limits()) write(out, Wire.Append.LIMITS_FIELD_NUMBER, limit);
+        List<Limit> limits = append.limits();
+        for (int i = 0; i < limits.size(); i++) write(out, Wire.Append.LIMITS_FIELD_NUMBER, limits.get(i));
         out.flag(Wire.Append.NEVER_SENT_FIELD_NUMBER, append.neverSent());
         out.end(mark);
     }
@@ -87,7 +70,8 @@ public final class RequestCodec {
     }
 
     private static void write(ProtoWriter out, int field, Condition condition) {
-        for (Clause clause : condition.clauses()) {
+        for (int i = 0; i < condition.clauses().size(); i++) {
+            Clause clause = condition.clauses().get(i);
             int mark = out.begin(field);
             write(out, Wire.Clause.QUERY_FIELD_NUMBER, clause.query());
             out.number(Wire.Clause.AFTER_FIELD_NUMBER, clause.after().value());
@@ -117,7 +101,8 @@ public final class RequestCodec {
 
     private static void write(ProtoWriter out, int field, Query query) {
         int mark = out.begin(field);
-        for (Query.Item item : query.items()) {
+        for (int i = 0; i < query.items().size(); i++) {
+            Query.Item item = query.items().get(i);
             int itemMark = out.begin(Wire.Query.ITEMS_FIELD_NUMBER);
             out.texts(Wire.QueryItem.TYPES_FIELD_NUMBER, item.types());
             out.texts(Wire.QueryItem.TAGS_FIELD_NUMBER, item.tags());

@@ -1,17 +1,44 @@
 package io.kestrel.protocol.direct;
 
+import io.kestrel.model.Append;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
+import io.kestrel.model.Selection;
+import java.util.List;
 import io.kestrel.protocol.Wire;
 import java.util.UUID;
 
-/** Gathers calls from {@link RequestCodec} into one {@code Requests} message. With none, it is a ping. */
+/** Gathers calls into one {@code Requests} message. With none, it is a ping. */
 public final class RequestsMessage {
     private final ProtoWriter out = new ProtoWriter(0);
 
-    public void add(long id, int timeoutMillis, byte[] call) {
-        int mark = out.begin(Wire.Requests.REQUESTS_FIELD_NUMBER);
-        out.number(Wire.Request.ID_FIELD_NUMBER, id);
-        out.number(Wire.Request.TIMEOUT_MILLIS_FIELD_NUMBER, timeoutMillis);
-        out.raw(call);
+    public void addAppend(long id, int timeoutMillis, Append append) {
+        int mark = begin(id, timeoutMillis);
+        RequestCodec.append(out, append);
+        out.end(mark);
+    }
+
+    public void addGroup(long id, int timeoutMillis, Group group) {
+        int mark = begin(id, timeoutMillis);
+        RequestCodec.group(out, group);
+        out.end(mark);
+    }
+
+    public void addRead(long id, int timeoutMillis, List<Selection> selections, Consistency consistency) {
+        int mark = begin(id, timeoutMillis);
+        RequestCodec.read(out, selections, consistency);
+        out.end(mark);
+    }
+
+    public void addLookUp(long id, int timeoutMillis, String key, Consistency consistency) {
+        int mark = begin(id, timeoutMillis);
+        RequestCodec.lookUp(out, key, consistency);
+        out.end(mark);
+    }
+
+    public void addAbandon(long id, int timeoutMillis, String key) {
+        int mark = begin(id, timeoutMillis);
+        RequestCodec.abandon(out, key);
         out.end(mark);
     }
 
@@ -31,5 +58,12 @@ public final class RequestsMessage {
     /** Makes it a ping again, so that one array can serve for every message of a thread. */
     public void clear() {
         out.clear();
+    }
+
+    private int begin(long id, int timeoutMillis) {
+        int mark = out.begin(Wire.Requests.REQUESTS_FIELD_NUMBER);
+        out.number(Wire.Request.ID_FIELD_NUMBER, id);
+        out.number(Wire.Request.TIMEOUT_MILLIS_FIELD_NUMBER, timeoutMillis);
+        return mark;
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.protocol.direct;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.util.ArrayList;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.kestrel.disks.Mutations;
@@ -54,10 +55,10 @@ class DirectCodecTest {
             long id = 1 + number();
 
             RequestsMessage message = new RequestsMessage();
-            message.add(id, 5000, RequestCodec.append(append));
-            message.add(2, 0, RequestCodec.group(group));
-            message.add(3, 1, RequestCodec.read(read));
-            message.add(4, 1, RequestCodec.lookUp(append.key(), read.consistency()));
+            message.addAppend(id, 5000, append);
+            message.addGroup(2, 0, group);
+            message.addRead(3, 1, read.selections(), read.consistency());
+            message.addLookUp(4, 1, append.key(), read.consistency());
             message.pin(history);
 
             Wire.Requests expected = Wire.Requests.newBuilder()
@@ -105,14 +106,11 @@ class DirectCodecTest {
             if (random.nextBoolean()) news.getLeaderBuilder().setGrpcAddress("node" + random.nextInt(2));
             List<Wire.Reply> replies = some(4, this::reply);
 
-            RepliesReader.Message read =
-                    reader.read(news.clone().addAllReplies(replies).build().toByteArray());
+            byte[] message = news.clone().addAllReplies(replies).build().toByteArray();
 
-            assertThat(read.news()).isEqualTo(news.build());
-            assertThat(read.replies())
-                    .isEqualTo(replies.stream()
-                            .map(reply -> new RepliesReader.Reply(reply.getId(), Answer.of(reply)))
-                            .toList());
+            assertThat(reader.news(Arrays.copyOf(message, message.length + 9), message.length)).isEqualTo(news.build());
+            assertThat(repliesIn(message))
+                    .isEqualTo(replies.stream().map(reply -> Map.entry(reply.getId(), Answer.of(reply))).toList());
         }
     }
 
@@ -122,7 +120,7 @@ class DirectCodecTest {
             byte[] whole = Wire.Replies.newBuilder().addReplies(reply()).build().toByteArray();
             byte[] part = Arrays.copyOf(whole, random.nextInt(1, whole.length));
 
-            assertThatIOException().isThrownBy(() -> new RepliesReader().read(part));
+            assertThatIOException().isThrownBy(() -> repliesIn(part));
         }
     }
 
@@ -132,7 +130,7 @@ class DirectCodecTest {
         for (int seed = 0; seed < 10 * ROUNDS; seed++) {
             byte[] whole = Wire.Replies.newBuilder().addReplies(reply()).build().toByteArray();
             try {
-                new RepliesReader().read(Mutations.of(whole, seed));
+                repliesIn(Mutations.of(whole, seed));
             } catch (IOException | IllegalArgumentException e) {
                 refused++;
             }
@@ -162,13 +160,39 @@ class DirectCodecTest {
         return Wire.Request.newBuilder().setId(id).setTimeoutMillis(timeoutMillis);
     }
 
+    private static List<Map.Entry<Long, Answer>> repliesIn(byte[] message) throws IOException {
+        List<Map.Entry<Long, Answer>> replies = new ArrayList<>();
+        new RepliesReader().news(message, message.length);
+        RepliesReader.replies(message, message.length, (id, answer) -> replies.add(Map.entry(id, answer)));
+        return replies;
+    }
+
+    private AppendResult declined() {
+        AppendResult.Reason reason = switch (random.nextInt(3)) {
+            case 0 -> new AppendResult.BrokenLimit(random.nextInt(3), text(), random.nextLong(), number());
+            case 1 -> new AppendResult.BrokenRule(text(), text(), random.nextLong(), number());
+            default -> new AppendResult.Abandoned();
+        };
+        return new AppendResult.Declined(reason, position(), random.nextBoolean());
+    }
+
+    private AppendResult conflictWithMissed() {
+        AppendResult.Cause cause = random.nextBoolean()
+                ? new AppendResult.BrokenClause(random.nextInt(3), position())
+                : new AppendResult.FailedMember(random.nextInt(3));
+        List<StoredEvent> events = some(2, () -> new StoredEvent(position(), random.nextLong(), event()));
+        return new AppendResult.Conflict(cause, new AppendResult.Missed(events, position(), random.nextBoolean()));
+    }
+
     private Wire.Reply reply() {
         Wire.Reply.Builder reply = Wire.Reply.newBuilder().setId(number());
         AppendResult committed = new AppendResult.Committed(position(), position(), random.nextBoolean());
         AppendResult conflict = new AppendResult.Conflict(new AppendResult.BrokenClause(1, position()));
         Supplier<Matches> matches = () -> new Matches(
                 some(2, () -> new StoredEvent(position(), random.nextLong(), event())), number(), random.nextBoolean());
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(8)) {
+            case 6 -> reply.setAppend(ToWire.appendResult(declined()));
+            case 7 -> reply.setAppend(ToWire.appendResult(conflictWithMissed()));
             case 0 -> reply.setAppend(ToWire.appendResult(committed));
             case 1 -> reply.setAppend(ToWire.appendResult(committed).toBuilder().setKey("made by the node"));
             case 2 -> reply.setAppend(ToWire.appendResult(conflict));

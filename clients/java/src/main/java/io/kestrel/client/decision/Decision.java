@@ -1,16 +1,17 @@
 package io.kestrel.client.decision;
 
+import io.kestrel.model.AppendResult.BrokenLimit;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Event;
-import io.kestrel.model.Query;
-import io.kestrel.model.Selection;
-import java.util.ArrayList;
+import io.kestrel.model.Limit;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A business rule: what to read, and what to append because of it. The client derives the condition from what was read.
+ * What to read, and what to append because of it. The client derives the condition from what was read. Limits go to the
+ * store with the append, and need no read.
  *
  * <pre>{@code
  * Fact<Boolean> sold = Fact.exists(Query.typeAndTags("SeatSold", "seat:A1"));
@@ -19,20 +20,13 @@ import org.jspecify.annotations.Nullable;
  *         .within(Limit.atMost(6, Query.typeAndTags("SeatSold", "fan:ada")), "six tickets a fan");
  * }</pre>
  *
- * <p>The rule runs on the client's event loop, perhaps several times, so it must be quick and free of side effects.
+ * <p>Its functions run on the client's event loop, perhaps several times, so they must be quick and free of side effects.
  *
  * @param <R> the reason for a "no"
  */
 public final class Decision<R> {
-    /** A limit, with the counts that it needs and what to say when it is reached. */
-    record Bound<R>(Limit limit, Selection taken, @Nullable Selection givenBack, R reason) {
-        private static final long LARGE = 64;
-
-        /** Large enough for a crowd to share, and for the events that break it to be too many to send back. */
-        boolean isLarge() {
-            return !limit.plain() && limit.most() > LARGE;
-        }
-    }
+    /** A limit, what to say when it is reached, and the limits that were added before it. */
+    private record Bound<R>(Function<Facts, Limit> limit, R reason, int index, @Nullable Bound<R> earlier) {}
 
     /** The first half of a decision. */
     public static final class Given {
@@ -42,21 +36,27 @@ public final class Decision<R> {
             this.facts = facts;
         }
 
-        public <R> Decision<R> then(Function<Facts, Verdict<R>> rule) {
-            return new Decision<>(facts, rule, List.of(), null);
+        public <R> Decision<R> then(Function<Facts, Verdict<R>> logic) {
+            return new Decision<>(facts, logic, null, declined -> null, null);
         }
     }
 
     final List<Fact<?>> facts;
-    final Function<Facts, Verdict<R>> rule;
-    final List<Bound<R>> bounds;
+    final Function<Facts, Verdict<R>> logic;
     final @Nullable String key;
+    private final @Nullable Bound<R> lastBound;
+    private final Function<Declined, @Nullable R> explanation;
 
     private Decision(
-            List<Fact<?>> facts, Function<Facts, Verdict<R>> rule, List<Bound<R>> bounds, @Nullable String key) {
+            List<Fact<?>> facts,
+            Function<Facts, Verdict<R>> logic,
+            @Nullable Bound<R> lastBound,
+            Function<Declined, @Nullable R> explanation,
+            @Nullable String key) {
         this.facts = facts;
-        this.rule = rule;
-        this.bounds = bounds;
+        this.logic = logic;
+        this.lastBound = lastBound;
+        this.explanation = explanation;
         this.key = key;
     }
 
@@ -68,55 +68,65 @@ public final class Decision<R> {
         return new Given(List.copyOf(facts));
     }
 
-    /** A decision that needs no facts, only the limits added with {@link #within}. */
+    /** A decision with no facts, which makes no read. Only its limits and the store's rules can decline it. */
     public static <R> Decision<R> toAppend(Event... events) {
-        Verdict<R> always = Verdict.append(events);
-        return given().then(facts -> always);
+        return toAppend(List.of(events));
     }
 
-    /** Says no, for this reason, if the rule's events would exceed the limit. Limits are checked in the order given. */
-    public Decision<R> within(Limit limit, R reason) {
-        Selection givenBack = limit.givenBack() == null ? null : Selection.count(limit.givenBack());
-        List<Bound<R>> more = new ArrayList<>(bounds.size() + 1);
-        more.addAll(bounds);
-        more.add(new Bound<>(limit, Selection.count(limit.taken()), givenBack, reason));
-        return new Decision<>(facts, rule, more, key);
+    public static <R> Decision<R> toAppend(List<Event> events) {
+        Verdict<R> always = Verdict.append(events);
+        return new Given(List.of()).then(facts -> always);
     }
 
     /**
-     * Names this decision, so that it takes effect once however often, and wherever, it is made. If the key is already
-     * committed the outcome is that earlier success, whatever the rule would say or append now.
+     * Says no, for this reason, if its events would break the limit. Limits are checked in the order given. One that none
+     * of the events can affect is Invalid, since that is usually a mistyped tag.
+     */
+    public Decision<R> within(Limit limit, R reason) {
+        return within(facts -> limit, reason);
+    }
+
+    /** For a limit that depends on the facts, such as a capacity that an event has set. */
+    public Decision<R> within(Function<Facts, Limit> limit, R reason) {
+        return new Decision<>(facts, logic, new Bound<>(limit, reason, limitCount(), lastBound), explanation, key);
+    }
+
+    /**
+     * Gives the reason when the store declines it by one of its rules, or because an earlier "no" has closed its key.
+     * Without one, or if this returns null, the outcome is Failed and holds the store's answer.
+     */
+    public Decision<R> whenDeclined(Function<Declined, @Nullable R> reason) {
+        return new Decision<>(facts, logic, lastBound, reason, key);
+    }
+
+    /**
+     * Names this decision, so that it has one outcome however often, and wherever, it is made. A "no" uses the key up too.
+     * If the key has committed already, the decision is made again on the facts as they were then. It is Accepted if that
+     * gives the same events, and otherwise KeyReused.
      */
     public Decision<R> withKey(String newKey) {
-        return new Decision<>(facts, rule, bounds, Objects.requireNonNull(newKey, "key"));
+        return new Decision<>(facts, logic, lastBound, explanation, Objects.requireNonNull(newKey, "key"));
+    }
+
+    int limitCount() {
+        return lastBound == null ? 0 : lastBound.index + 1;
+    }
+
+    List<Limit> limits(Facts values) {
+        if (lastBound == null) return List.of();
+        Limit[] limits = new Limit[limitCount()];
+        for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier)
+            limits[bound.index] = bound.limit.apply(values);
+        return List.of(limits);
     }
 
     @Nullable
-    Bound<R> largeLimit() {
-        for (Bound<R> bound : bounds) {
-            if (bound.isLarge()) return bound;
+    R reasonFor(Declined declined) {
+        if (declined.reason() instanceof BrokenLimit broken) {
+            for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
+                if (bound.index == broken.limit()) return bound.reason;
+            }
         }
-        return null;
-    }
-
-    /** Everything that must be read. */
-    List<Selection> selections() {
-        List<Selection> selections = new ArrayList<>(facts.size() + 2 * bounds.size());
-        for (Fact<?> fact : facts) selections.add(fact.selection());
-        for (Bound<R> bound : bounds) {
-            selections.add(bound.taken());
-            if (bound.givenBack() != null) selections.add(bound.givenBack());
-        }
-        return selections;
-    }
-
-    /** The queries on which any rival at all is a conflict. */
-    List<Query> exclusiveQueries() {
-        List<Query> queries = new ArrayList<>(facts.size() + 1);
-        for (Fact<?> fact : facts) queries.add(fact.selection().query());
-        for (Bound<R> bound : bounds) {
-            if (bound.limit().plain()) queries.add(bound.limit().taken());
-        }
-        return queries;
+        return explanation.apply(declined);
     }
 }

@@ -5,12 +5,14 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,65 +20,76 @@ import org.jspecify.annotations.Nullable;
  * Decides for several callers in sequence from one set of readings. Each sees the events of those before it, which is
  * sound because the store commits no member of a group unless all earlier ones committed just before it.
  */
-final class GroupDraft {
-    /** @param assumesEarlierMembers the "no" rests on events that are not committed yet, so it may not hold */
-    record Refusal<R>(R reason, boolean assumesEarlierMembers) {}
-
+final class GroupDraft implements Facts {
     private final Readings readings;
-    private final List<Append> members = new ArrayList<>();
-    private final Set<Clause> shared = new LinkedHashSet<>();
-    private final List<Event> earlierEvents = new ArrayList<>();
-    private final Set<String> earlierTags = new HashSet<>();
-    private int membersIndexed;
+    private final List<Append> members = new ArrayList<>(1);
     private long dataBytes;
-    private boolean sawEarlierEvents;
+
+    // The decision that is being made.
+    private @Nullable Decision<?> current;
+    private boolean sawEarlierMembers;
+
+    /** The members' tags, gathered only when a second decision comes, since nearly every group has just one. */
+    private @Nullable Set<String> tags;
+
+    /** The clauses that earlier members would break. They are checked once, before them all. */
+    private @Nullable Set<Clause> shared;
 
     GroupDraft(Readings readings) {
         this.readings = readings;
     }
 
-    /** Adds the decision's append to the group and returns null, or returns why it says no. */
-    <R> @Nullable Refusal<R> decide(Decision<R> decision, String key) {
-        indexEarlierMembers();
-        sawEarlierEvents = false;
-        Verdict<R> verdict = decision.rule.apply(factsOf(decision));
-        if (verdict instanceof Verdict.No<R> no) return new Refusal<>(no.reason(), sawEarlierEvents);
-        List<Event> events = ((Verdict.Yes<R>) verdict).events();
-
-        List<Clause> clauses = new ArrayList<>();
-        boolean missedAreFew = true;
-        for (Decision.Bound<R> bound : decision.bounds) {
-            long wanted = 0;
-            for (int i = 0; i < events.size(); i++)
-                wanted += bound.limit().taken().matches(events.get(i)) ? 1 : 0;
-            if (wanted == 0) continue;
-            long taken = current(bound.taken()).count();
-            long givenBack =
-                    bound.givenBack() == null ? 0 : current(bound.givenBack()).count();
-            long room = bound.limit().most() - (taken - givenBack) - wanted;
-            if (room < 0) return new Refusal<>(bound.reason(), sawEarlierEvents);
-            if (bound.limit().plain()) continue;
-
-            // The store counts earlier members' uses among those after the reading, and room has allowed for them.
-            Reading read = readings.get(bound.taken());
-            clauses.add(new Clause(bound.limit().taken(), read.asOf(), room + (taken - read.count())));
-            missedAreFew &= !bound.isLarge();
+    <R> Verdict<R> verdictOf(Decision<R> decision) {
+        if (!members.isEmpty()) {
+            if (tags == null) tags = new HashSet<>();
+            for (Event event : members.get(members.size() - 1).events()) tags.addAll(event.tags());
         }
-        for (Fact<?> fact : decision.facts) guard(fact.selection(), clauses);
-        for (Decision.Bound<R> bound : decision.bounds) {
-            if (bound.limit().plain()) guard(bound.taken(), clauses);
+        current = decision;
+        sawEarlierMembers = false;
+        return decision.logic.apply(this);
+    }
+
+    @Override
+    public <T> T get(Fact<T> fact) {
+        if (!Objects.requireNonNull(current).facts.contains(fact))
+            throw new IllegalArgumentException("this fact is not guarded: pass it to Decision.given");
+        Selection selection = fact.selection();
+        Reading read = readings.get(selection);
+        List<Event> later = mayMatch(selection.query()) ? matching(selection.query()) : List.of();
+        sawEarlierMembers |= !later.isEmpty();
+        return fact.from(later.isEmpty() ? read : read.followedBy(later, selection, read.asOf()));
+    }
+
+    /** Whether the last verdict rests on events that are not committed yet. */
+    boolean sawEarlierMembers() {
+        return sawEarlierMembers;
+    }
+
+    /** Makes the last verdict a member, on the condition that its facts stay true. */
+    void add(List<Event> events, String key) {
+        Decision<?> decision = Objects.requireNonNull(current);
+        List<Limit> limits = decision.limits(this);
+        Clause[] clauses = new Clause[decision.facts.size()];
+        for (int i = 0; i < clauses.length; i++) {
+            Selection selection = decision.facts.get(i).selection();
+            clauses[i] = Clause.noneAfter(selection.query(), readings.get(selection).asOf());
+            if (!mayMatch(selection.query()) || !changes(selection.query())) continue;
+            if (shared == null) shared = new LinkedHashSet<>();
+            shared.add(clauses[i]);
         }
-        members.add(new Append(events, new Condition(clauses), key, missedAreFew && members.isEmpty()));
-        for (Event event : events) dataBytes += event.data().size();
-        return null;
+        boolean wantsMissed = members.isEmpty() && clauses.length > 0;
+        members.add(new Append(events, Condition.of(clauses), limits, key, wantsMissed, false));
+        for (int i = 0; i < events.size(); i++) dataBytes += events.get(i).data().size();
     }
 
     long dataBytes() {
         return dataBytes;
     }
 
-    Group build() {
-        if (shared.isEmpty()) return new Group(Condition.NONE, members);
+    /** @param firstKeyIsNew nobody has seen the first member's key */
+    Group build(boolean firstKeyIsNew) {
+        if (members.size() == 1) return Group.of(members.get(0).withNeverSent(firstKeyIsNew));
+        if (shared == null) return new Group(Condition.NONE, members);
         List<Append> trimmed = new ArrayList<>(members.size());
         for (Append member : members) {
             List<Clause> own = new ArrayList<>(member.condition().clauses());
@@ -86,56 +99,30 @@ final class GroupDraft {
         return new Group(new Condition(List.copyOf(shared)), trimmed);
     }
 
-    /** A clause that earlier members would break is checked once, before them all. */
-    private void guard(Selection selection, List<Clause> own) {
-        Clause unchanged =
-                Clause.noneAfter(selection.query(), readings.get(selection).asOf());
-        if (!shared.isEmpty() && shared.contains(unchanged)) return;
-        if (earlierMatches(selection.query()).isEmpty()) own.add(unchanged);
-        else shared.add(unchanged);
-    }
-
-    private Facts factsOf(Decision<?> decision) {
-        return new Facts() {
-            @Override
-            public <T> T get(Fact<T> fact) {
-                if (!decision.facts.contains(fact)) {
-                    throw new IllegalArgumentException("this fact is not guarded: pass it to Decision.given");
-                }
-                return fact.from(current(fact.selection()));
-            }
-        };
-    }
-
-    private Reading current(Selection selection) {
-        Reading read = readings.get(selection);
-        List<Event> later = earlierMatches(selection.query());
-        if (later.isEmpty()) return read;
-        sawEarlierEvents = true;
-        return read.followedBy(later, selection, read.asOf());
-    }
-
-    private List<Event> earlierMatches(Query query) {
-        if (earlierEvents.isEmpty()) return List.of();
-        boolean possible = query.items().isEmpty();
-        for (Query.Item item : query.items()) possible |= earlierTags.containsAll(item.tags());
-        return possible ? matching(query, earlierEvents) : List.of();
-    }
-
-    /** Done only when a further member comes, since nearly every group has just one. */
-    private void indexEarlierMembers() {
-        for (; membersIndexed < members.size(); membersIndexed++) {
-            for (Event event : members.get(membersIndexed).events()) {
-                earlierEvents.add(event);
-                earlierTags.addAll(event.tags());
+    boolean changes(Query query) {
+        for (int i = 0; i < members.size(); i++) {
+            List<Event> events = members.get(i).events();
+            for (int j = 0; j < events.size(); j++) {
+                if (query.matches(events.get(j))) return true;
             }
         }
+        return false;
     }
 
-    private static List<Event> matching(Query query, List<Event> events) {
+    private boolean mayMatch(Query query) {
+        if (tags == null) return false;
+        for (Query.Item item : query.items()) {
+            if (tags.containsAll(item.tags())) return true;
+        }
+        return query.items().isEmpty();
+    }
+
+    private List<Event> matching(Query query) {
         List<Event> matches = new ArrayList<>();
-        for (Event event : events) {
-            if (query.matches(event)) matches.add(event);
+        for (Append member : members) {
+            for (Event event : member.events()) {
+                if (query.matches(event)) matches.add(event);
+            }
         }
         return matches;
     }

@@ -1,10 +1,9 @@
 package io.kestrel.client.decision;
 
-import io.kestrel.client.decision.GroupDraft.Refusal;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
-import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Missed;
 import io.kestrel.model.Clause;
@@ -20,237 +19,225 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decisions that contend for one query, served in rounds, oldest first. A round reads once, decides for each in turn and
- * sends one group. Most lanes hold a single decision for a single round.
+ * sends one group. Nearly every lane holds a single decision for a single round.
  */
 final class Lane {
     // Well inside the store's limits on one request.
     private static final int MOST_QUERY_ITEMS = 900;
     private static final int MOST_DATA_BYTES = 1 << 20;
 
-    private static final int FIRST_WAVE = 14;
+    /** Rounds start small. Hundreds of clients may have the same crowd, and all their first groups but one will lose. */
+    private static final int ROUND_GROWTH = 4;
 
-    private final Store store;
-    private final Executor loop;
-    private final Rests rests;
-    private final List<Query> queries;
     private final Decider decider;
-    private List<Pending<?>> queue = new ArrayList<>(2);
-    private final Readings readings = new Readings();
-    private boolean started;
+    private final List<PendingDecision<?>> queue = new ArrayList<>(1);
+    private Readings readings = Readings.NONE;
+    private int roundSize = 1;
 
-    /** Made only for a crowd. */
-    private @Nullable Waves waves;
+    /** What it stands for in {@link Decider#writers}: each fact that its first decision changes, until another joins on one. */
+    private List<Query> claims = List.of();
 
-    /** The next round may start at once: it has had its rest, or the store has just given it its turn. */
-    private boolean due;
+    private boolean shared;
 
-    Lane(Store store, Executor loop, Rests rests, List<Query> queries, Decider decider) {
-        this.rests = rests;
-        this.store = store;
-        this.loop = loop;
-        this.queries = queries;
+    /** The last round only said no. The next probably will too, which takes a fresh read. */
+    private boolean expectsNo;
+
+    Lane(Decider decider, PendingDecision<?> first) {
         this.decider = decider;
+        queue.add(first);
     }
 
-    void join(Pending<?> call) {
+    void join(PendingDecision<?> call, Query contested) {
         queue.add(call);
-        // Not at once, so that a crowd that arrives together shares the first round.
-        if (!started) nextRound();
-        started = true;
+        if (!shared) {
+            shared = true;
+            dropClaims();
+            claims = List.of(contested);
+            decider.writers.put(contested, this);
+        }
+        // A lane has one call in flight however many wait in it, so they must not keep other decisions from starting.
+        call.releasePlace();
     }
 
-    Stream<Pending<?>> calls() {
-        return queue.stream();
+    void startRound() {
+        if (isOver()) return;
+        List<PendingDecision<?>> round = oldest();
+        roundSize = Math.min(ROUND_GROWTH * roundSize, MOST_QUERY_ITEMS);
+        List<Selection> selections = selectionsOf(round);
+        boolean fresh = expectsNo;
+        for (int i = 0; i < round.size(); i++) fresh |= round.get(i).needsFreshRead;
+
+        if (selections.isEmpty()) decideAndAppend(round, Position.START);
+        else if (!fresh && readings.cover(selections)) decideAndAppend(round, null);
+        else read(round, selections, fresh);
     }
 
-    private void startRound() {
-        List<Pending<?>> done = new ArrayList<>(queue.size());
-        List<Pending<?>> open = new ArrayList<>();
-        for (Pending<?> call : queue) (call.outcome.isDone() ? done : open).add(call);
-        queue = open;
-        done.forEach(decider::left);
+    private boolean isOver() {
+        queue.removeIf(call -> !call.needsARound());
         if (queue.isEmpty()) {
-            decider.retire(this, queries);
-            return;
+            dropClaims();
+        } else if (shared && claims.isEmpty()) {
+            queue.forEach(decider::start);
+            queue.clear();
         }
-
-        int most = mostInThisRound();
-        if (most == 0) return;
-        List<Pending<?>> round = oldest(most);
-        boolean fresh = false;
-        boolean known = true;
-        for (Pending<?> call : round) {
-            fresh |= call.needsFreshRead;
-            known = known && readings.cover(call.selections);
-        }
-        if (known && !fresh) decideAndAppend(round, null);
-        else read(round, fresh);
+        return queue.isEmpty();
     }
 
     /** Never recursive, and with no stack of callers' callbacks beneath it. */
-    private void nextRound() {
-        loop.execute(this::startRound);
+    private void endRound() {
+        if (!isOver()) decider.loop.execute(this::startRound);
     }
 
-    /** Zero if the round has been put off. */
-    private int mostInThisRound() {
-        boolean startsNow = due;
-        due = false;
-        if (waves == null && queue.size() >= Waves.CROWD) waves = new Waves(FIRST_WAVE);
-        if (waves == null || !waves.applyTo(queue.size())) return Integer.MAX_VALUE;
-        if (!startsNow) {
-            due = true;
-            rests.after(waves.restNanos(), this::startRound);
-            return 0;
-        }
-        return waves.next();
-    }
-
-    private List<Pending<?>> oldest(int most) {
+    private List<PendingDecision<?>> oldest() {
         if (queue.size() == 1 || queue.get(0).alone) return List.of(queue.get(0));
-        List<Pending<?>> round = new ArrayList<>();
+        List<PendingDecision<?>> round = new ArrayList<>();
         Set<String> keys = new HashSet<>();
         int items = 0;
-        for (Pending<?> call : queue) {
-            items += call.queryItems();
-            if (!round.isEmpty() && (items > MOST_QUERY_ITEMS || round.size() == most || call.alone)) break;
+        for (PendingDecision<?> call : queue) {
+            items += 2 * call.decision.limitCount();
+            for (Fact<?> fact : call.decision.facts) items += Math.max(1, fact.selection().query().items().size());
+            if (!round.isEmpty() && (items > MOST_QUERY_ITEMS || round.size() == roundSize || call.alone)) break;
             if (call.decision.key == null || keys.add(call.decision.key)) round.add(call);
         }
         return round;
     }
 
-    private void read(List<Pending<?>> round, boolean fresh) {
-        List<Selection> selections = selectionsOf(round);
+    private void read(List<PendingDecision<?>> round, List<Selection> selections, boolean fresh) {
         Read read = new Read(selections, fresh ? Consistency.FRESH : Consistency.ANY);
-        store.read(read, lastDeadline(round)).whenComplete((result, failure) -> {
+        decider.store.read(read, lastDeadline(round)).whenComplete((result, failure) -> {
             if (failure == null) {
-                readings.replace(selections, result);
+                readings = Readings.of(selections, result);
                 decideAndAppend(round, fresh ? result.head() : null);
                 return;
             }
-            if (failure instanceof InvalidRequestException && round.size() > 1)
-                round.forEach(call -> call.alone = true);
+            if (failure instanceof InvalidRequestException && round.size() > 1) round.forEach(call -> call.alone = true);
             else round.forEach(call -> call.fail(failure));
-            nextRound();
+            endRound();
         });
     }
 
     /** @param freshHead set if every reading comes from one fresh read, begun after all of these calls */
-    private void decideAndAppend(List<Pending<?>> round, @Nullable Position freshHead) {
+    private void decideAndAppend(List<PendingDecision<?>> round, @Nullable Position freshHead) {
         GroupDraft draft = new GroupDraft(readings);
-        List<Pending<?>> members = new ArrayList<>(round.size());
-        List<CompletableFuture<?>> lookUps = new ArrayList<>(0);
-        for (Pending<?> call : round) {
-            if (draft.dataBytes() > MOST_DATA_BYTES) break;
-            if (!call.outcome.isDone() && decide(call, draft, freshHead, lookUps)) members.add(call);
+        List<PendingDecision<?>> members = new ArrayList<>(round.size());
+        for (int i = 0; i < round.size() && draft.dataBytes() <= MOST_DATA_BYTES; i++) {
+            PendingDecision<?> call = round.get(i);
+            if (call.needsARound() && decide(call, draft, freshHead)) members.add(call);
         }
-        if (members.isEmpty()) {
-            nextRoundAfter(lookUps);
+        expectsNo = members.isEmpty();
+        if (members.isEmpty() || yieldsToAnotherLane(draft)) {
+            endRound();
             return;
         }
-        Group group = draft.build();
-        members.forEach(call -> call.appending = true);
-        store.append(group, lastDeadline(members)).thenAccept(answers -> {
-            settle(group, members, answers, lookUps);
-            nextRoundAfter(lookUps);
-        });
+        Group group = draft.build(!members.get(0).keyIsKnown);
+        for (int i = 0; i < members.size(); i++) {
+            members.get(i).keyIsKnown = true;
+            members.get(i).appending = true;
+        }
+        decider.store.append(group, lastDeadline(members)).thenAccept(answers -> settle(group, members, answers));
     }
 
     /** Returns whether the call became a member of the group. */
-    private <R> boolean decide(
-            Pending<R> call, GroupDraft draft, @Nullable Position freshHead, List<CompletableFuture<?>> lookUps) {
-        Refusal<R> refusal;
+    private static <R> boolean decide(PendingDecision<R> call, GroupDraft draft, @Nullable Position freshHead) {
+        Verdict<R> verdict;
         try {
-            refusal = draft.decide(call.decision, call.key());
-        } catch (RuntimeException | Error fromTheRule) {
-            call.outcome.completeExceptionally(fromTheRule);
+            verdict = draft.verdictOf(call.decision);
+            if (verdict instanceof Verdict.Yes<R> yes) draft.add(yes.events(), call.key());
+        } catch (RuntimeException | Error fromItsCode) {
+            call.rethrow(fromItsCode);
             return false;
         }
-        call.needsFreshRead = refusal != null && !refusal.assumesEarlierMembers();
-        if (refusal == null) return true;
-
+        call.needsFreshRead = false;
+        if (!(verdict instanceof Verdict.No<R> no)) return true;
         // A "no" appends nothing, so no condition guards it. It stands only on a fresh read of committed events.
-        if (freshHead == null || refusal.assumesEarlierMembers()) return false;
-        Runnable decline = () -> call.decline(refusal.reason(), freshHead);
-        if (call.mayHaveSucceededBefore())
-            lookUps.add(acceptEarlierSuccess(call, Consistency.atLeast(freshHead), decline));
-        else decline.run();
+        if (draft.sawEarlierMembers()) return false;
+        if (freshHead == null) call.needsFreshRead = true;
+        else call.onNo(no.reason(), freshHead);
         return false;
     }
 
-    private void settle(
-            Group group, List<Pending<?>> members, List<AppendResult> answers, List<CompletableFuture<?>> lookUps) {
+    /** Only now is it known which facts the round changes. Returns true if its one decision has gone to wait elsewhere. */
+    private boolean yieldsToAnotherLane(GroupDraft draft) {
+        if (shared) {
+            if (!draft.changes(claims.get(0))) dropClaims();
+            return false;
+        }
+        dropClaims();
+        PendingDecision<?> only = queue.get(0);
+        if (decider.joinAWriter(only, this)) {
+            queue.clear();
+            return true;
+        }
+        List<Fact<?>> facts = only.decision.facts;
+        if (!facts.isEmpty()) claims = new ArrayList<>(facts.size());
+        for (int i = 0; i < facts.size(); i++) {
+            Query query = facts.get(i).selection().query();
+            if (draft.changes(query) && decider.writers.putIfAbsent(query, this) == null) claims.add(query);
+        }
+        return false;
+    }
+
+    private void dropClaims() {
+        for (int i = 0; i < claims.size(); i++) decider.writers.remove(claims.get(i), this);
+        claims = List.of();
+    }
+
+    private void settle(Group group, List<PendingDecision<?>> members, List<AppendResult> answers) {
         boolean caughtUp = answers.get(0) instanceof Conflict conflict && catchUp(group, conflict);
-        if (!caughtUp) readings.clear();
-        due = answers.get(0) instanceof Conflict;
+        if (!caughtUp) readings = Readings.NONE;
+        boolean lostToARival = false;
         for (int i = 0; i < members.size(); i++) {
-            Pending<?> call = members.get(i);
+            PendingDecision<?> call = members.get(i);
             AppendResult answer = answers.get(i);
             call.appending = false;
-            if (answer instanceof Committed committed) {
-                call.accept(committed);
-            } else if (answer instanceof Conflict) {
-                call.conflicts++;
+            // Every later member falls with one that is Declined, and each of them may be Declined in turn.
+            if (answer instanceof Declined) roundSize = 1;
+            if (answer instanceof Conflict conflict) {
+                lostToARival |= conflict.cause() instanceof BrokenClause;
+                if (lostToARival) call.conflicts++;
                 call.needsFreshRead = !caughtUp;
-            } else if (answer instanceof Invalid invalid && invalid.kind() == Invalid.Kind.KEY_REUSED) {
-                // The key names the decision, whose events may differ now that the facts do.
-                lookUps.add(acceptEarlierSuccess(call, Consistency.FRESH, () -> call.fail(invalid)));
-            } else if (answer instanceof Invalid && members.size() > 1) {
+            } else if (answer instanceof Invalid invalid && invalid.kind() != Invalid.Kind.KEY_REUSED && members.size() > 1) {
                 call.alone = true;
             } else {
-                call.fail(answer);
+                call.onAnswer(answer);
             }
         }
+        endRound();
     }
 
     /** Learns from the first member's conflict, if it says enough. The other members fell with that one. */
     private boolean catchUp(Group group, Conflict conflict) {
         Missed missed = conflict.missed();
         if (missed == null || missed.truncated() || !(conflict.cause() instanceof BrokenClause broken)) return false;
-        List<Clause> shared = group.shared().clauses();
+        List<Clause> sharedClauses = group.shared().clauses();
         readings.catchUp(
-                broken.clause() < shared.size()
-                        ? shared
-                        : group.members().get(0).condition().clauses(),
+                broken.clause() < sharedClauses.size() ? sharedClauses : group.members().get(0).condition().clauses(),
                 missed);
         return true;
     }
 
-    private CompletableFuture<?> acceptEarlierSuccess(Pending<?> call, Consistency consistency, Runnable otherwise) {
-        return store.lookUp(call.key(), consistency, call.deadlineNanos).whenComplete((found, failure) -> {
-            if (failure != null) call.fail(failure);
-            else if (found.committed() == null) otherwise.run();
-            else
-                call.accept(new Committed(
-                        found.committed().first(), found.committed().last(), true));
-        });
-    }
-
-    private void nextRoundAfter(List<CompletableFuture<?>> lookUps) {
-        if (lookUps.isEmpty()) nextRound();
-        else
-            CompletableFuture.allOf(lookUps.toArray(CompletableFuture<?>[]::new))
-                    .whenComplete((done, failure) -> nextRound());
-    }
-
-    private static List<Selection> selectionsOf(List<Pending<?>> round) {
-        if (round.size() == 1) return round.get(0).selections;
+    private static List<Selection> selectionsOf(List<PendingDecision<?>> round) {
+        if (round.size() == 1) {
+            List<Fact<?>> facts = round.get(0).decision.facts;
+            Selection[] selections = new Selection[facts.size()];
+            for (int i = 0; i < selections.length; i++) selections[i] = facts.get(i).selection();
+            return List.of(selections);
+        }
         Set<Selection> distinct = new LinkedHashSet<>();
-        for (Pending<?> call : round) distinct.addAll(call.selections);
+        for (PendingDecision<?> call : round) {
+            for (Fact<?> fact : call.decision.facts) distinct.add(fact.selection());
+        }
         return List.copyOf(distinct);
     }
 
-    private static long lastDeadline(List<Pending<?>> calls) {
+    private static long lastDeadline(List<PendingDecision<?>> calls) {
         long last = calls.get(0).deadlineNanos;
-        for (Pending<?> call : calls) {
-            if (call.deadlineNanos - last > 0) last = call.deadlineNanos;
+        for (int i = 1; i < calls.size(); i++) {
+            if (calls.get(i).deadlineNanos - last > 0) last = calls.get(i).deadlineNanos;
         }
         return last;
     }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /** What one selection found, and the position through which that is complete. */
 record Reading(List<Event> events, long count, Position asOf) {
     static Reading of(Matches matches, Position head) {
+        if (matches.events().isEmpty()) return new Reading(List.of(), matches.count(), head);
         Event[] events = new Event[matches.events().size()];
         for (int i = 0; i < events.length; i++)
             events[i] = matches.events().get(i).event();

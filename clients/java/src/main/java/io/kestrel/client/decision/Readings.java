@@ -20,16 +20,21 @@ final class Readings {
     /** A lone decision has no more, and asks with the very objects that it read, so nothing need be hashed. */
     private static final int FEW = 16;
 
-    private List<Selection> selections = List.of();
-    private Reading[] readings = {};
+    static final Readings NONE = new Readings(List.of(), new Reading[0]);
+
+    private final List<Selection> selections;
+    private final Reading[] readings;
     private @Nullable Map<Selection, Integer> indexes;
 
-    void replace(List<Selection> read, ReadResult result) {
-        selections = read;
-        indexes = null;
-        readings = new Reading[read.size()];
-        for (int i = 0; i < readings.length; i++)
-            readings[i] = Reading.of(result.matches().get(i), result.head());
+    private Readings(List<Selection> selections, Reading[] readings) {
+        this.selections = selections;
+        this.readings = readings;
+    }
+
+    static Readings of(List<Selection> selections, ReadResult result) {
+        Reading[] readings = new Reading[selections.size()];
+        for (int i = 0; i < readings.length; i++) readings[i] = Reading.of(result.matches().get(i), result.head());
+        return new Readings(selections, readings);
     }
 
     boolean cover(List<Selection> wanted) {
@@ -61,11 +66,6 @@ final class Readings {
             }
             readings[i] = reading.followedBy(later, selection, missed.head());
         }
-    }
-
-    void clear() {
-        selections = List.of();
-        indexes = null;
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -3,7 +3,7 @@ package io.kestrel.client.decision;
 import io.kestrel.model.Event;
 import java.util.List;
 
-/** What a rule makes of its facts: events to append, or a business "no". */
+/** What a decision makes of its facts: events to append, or a business "no". */
 public sealed interface Verdict<R> {
     record Yes<R>(List<Event> events) implements Verdict<R> {
         public Yes {

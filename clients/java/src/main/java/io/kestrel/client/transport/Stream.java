@@ -1,5 +1,6 @@
 package io.kestrel.client.transport;
 
+import java.util.Arrays;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -17,8 +18,8 @@ public final class Stream {
 
     /** It may be called from within any method of a stream or a connection, and never after {@link #cancel}. */
     public interface Listener {
-        /** If this throws, the call fails. */
-        void onMessage(byte[] message) throws IOException;
+        /** The message is the first {@code length} bytes, which are only lent. If this throws, the call fails. */
+        void onMessage(byte[] bytes, int length) throws IOException;
 
         /** {@link #isReady} may have become true. */
         default void onReady() {}
@@ -149,8 +150,10 @@ public final class Stream {
             return;
         }
         try {
-            for (byte[] message = incoming.take(data); message != null; message = incoming.take(data))
-                held.add(message);
+            while (ending == null && incoming.take(data)) {
+                if (paused || !held.isEmpty()) held.add(Arrays.copyOf(incoming.bytes(), incoming.length()));
+                else hand(incoming.bytes(), incoming.length());
+            }
         } catch (StatusException unacceptable) {
             fail(unacceptable.getStatus());
         }
@@ -175,22 +178,26 @@ public final class Stream {
         deliver();
     }
 
-    private void deliver() {
-        if (delivering) return;
+    private void hand(byte[] message, int length) {
         delivering = true;
         try {
-            while (!over && !paused && !held.isEmpty()) listener.onMessage(held.remove());
+            listener.onMessage(message, length);
         } catch (IOException | RuntimeException | Error failure) {
             // Whatever the node's own status was, the listener has not had the whole answer.
             held.clear();
             fail(Status.INTERNAL);
             ending = new Ending(
-                    Status.INTERNAL
-                            .withDescription("a message could not be read")
-                            .withCause(failure),
-                    new Metadata());
+                    Status.INTERNAL.withDescription("a message could not be read").withCause(failure), new Metadata());
         } finally {
             delivering = false;
+        }
+    }
+
+    private void deliver() {
+        if (delivering) return;
+        while (!over && !paused && !held.isEmpty()) {
+            byte[] message = held.remove();
+            hand(message, message.length);
         }
         if (over) {
             held.clear();

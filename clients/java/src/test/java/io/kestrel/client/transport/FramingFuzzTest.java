@@ -154,7 +154,8 @@ class FramingFuzzTest {
         }
 
         @Override
-        public void onMessage(byte[] message) {
+        public void onMessage(byte[] bytes, int length) {
+            byte[] message = Arrays.copyOf(bytes, length);
             heardLater |= lastWords > 0;
             messages.add(message);
         }

@@ -136,7 +136,7 @@ class TransportTest {
             List<byte[]> received = new ArrayList<>();
             while (wire.isReadable()) {
                 ByteBuf frame = wire.readSlice(Math.min(piece, wire.readableBytes()));
-                for (byte[] next = incoming.take(frame); next != null; next = incoming.take(frame)) received.add(next);
+                while (incoming.take(frame)) received.add(Arrays.copyOf(incoming.bytes(), incoming.length()));
             }
             assertThat(received).containsExactlyElementsOf(sent);
         }
@@ -289,7 +289,8 @@ class TransportTest {
         }
 
         @Override
-        public void onMessage(byte[] message) throws IOException {
+        public void onMessage(byte[] bytes, int length) throws IOException {
+            byte[] message = Arrays.copyOf(bytes, length);
             if (message.length == UNREADABLE_SIZE) throw new IOException("unreadable");
             messages.add(message);
         }

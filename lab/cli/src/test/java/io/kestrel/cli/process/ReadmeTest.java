@@ -2,10 +2,10 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.Limit;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
-import io.kestrel.client.decision.Limit;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Event;

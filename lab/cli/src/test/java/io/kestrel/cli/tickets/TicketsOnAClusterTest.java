@@ -2,6 +2,7 @@ package io.kestrel.cli.tickets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.Limit;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
@@ -9,7 +10,6 @@ import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
-import io.kestrel.client.decision.Limit;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Outcome.Accepted;
 import io.kestrel.client.decision.Outcome.Declined;
@@ -37,7 +37,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -242,7 +241,7 @@ class TicketsOnAClusterTest {
         Position end = Position.of(head.value() + 1);
         ReadResult counts = client.read(Read.of(
                 Selection.count(code.taken()).before(end),
-                Selection.count(Objects.requireNonNull(code.givenBack())).before(end)));
+                Selection.count(code.returned()).before(end)));
         return counts.matches().get(0).count() - counts.matches().get(1).count();
     }
 

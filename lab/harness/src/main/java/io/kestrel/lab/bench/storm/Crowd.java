@@ -101,6 +101,7 @@ final class Crowd {
                 ledger.refused(orders.get(buyer), no.reason(), no.head(), rules, acknowledgedBefore);
                 refusals.answered(waitNanos);
             }
+            case Outcome.KeyReused<Refusal> reused -> ledger.wrongAnswer("an order with a new key got " + reused);
             case Outcome.Failed<Refusal> failed -> {
                 if (failed.answer() instanceof AppendResult.Unknown)
                     ledger.inDoubt(TicketEvents.sold(orders.get(buyer)));

@@ -1,7 +1,7 @@
 package io.kestrel.lab.bench.storm;
 
+import io.kestrel.model.Limit;
 import io.kestrel.client.AsyncClient;
-import io.kestrel.client.decision.Limit;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -64,8 +64,8 @@ final class NaiveBuyer {
     private void decide(ReadResult facts) {
         Position head = facts.head();
         if (facts.matches().get(0).count() > 0) decline(Refusal.SEAT_TAKEN, head);
-        else if (facts.matches().get(1).count() >= fan.most()) decline(Refusal.FAN_LIMIT, head);
-        else if (facts.matches().get(2).count() >= code.most()) decline(Refusal.PROMO_USED_UP, head);
+        else if (facts.matches().get(1).count() >= fan.atMost()) decline(Refusal.FAN_LIMIT, head);
+        else if (facts.matches().get(2).count() >= code.atMost()) decline(Refusal.PROMO_USED_UP, head);
         else append(Clause.noneAfter(seat.or(fan.taken()).or(code.taken()), head));
     }
 

@@ -1,0 +1,159 @@
+package io.kestrel.client.decision;
+
+import io.kestrel.client.flow.Task;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Causes;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Keys;
+import io.kestrel.model.Position;
+import io.kestrel.model.UnavailableException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One call of {@code decide} on its way to an outcome. Applications do not use it. */
+public final class PendingDecision<R> extends Task {
+    private static final Refused TOO_LATE =
+            new Refused("the deadline passed before the decision was settled", Duration.ZERO);
+
+    public final CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
+
+    final Decision<R> decision;
+
+    /** Its next read must be fresh: it has a "no" to confirm, or lost to events that it has not seen. */
+    boolean needsFreshRead;
+
+    /** It travels outside any group, because a group that it was in was invalid. */
+    boolean alone;
+
+    /** An append of its events is on the way and unanswered. */
+    boolean appending;
+
+    /** Whether its key may have been seen by anyone, the store included. */
+    boolean keyIsKnown;
+
+    int conflicts;
+
+    private final Decider decider;
+    private @Nullable String key;
+    private boolean settlingItsKey;
+
+    public PendingDecision(Decider decider, Decision<R> decision, long deadlineNanos) {
+        super(deadlineNanos);
+        this.decider = decider;
+        this.decision = decision;
+        this.key = decision.key;
+        this.keyIsKnown = key != null;
+    }
+
+    /** What to answer from another thread, which cannot know what was sent. Ask before the decision is started. */
+    public Outcome<R> inDoubt(Unknown why) {
+        return new Outcome.Failed<>(why, key(), 0);
+    }
+
+    @Override
+    public boolean isDone() {
+        return outcome.isDone();
+    }
+
+    @Override
+    public void start() {
+        decider.start(this);
+    }
+
+    @Override
+    public void giveUp(@Nullable Refused why) {
+        Refused refusal = why == null ? TOO_LATE : why;
+        fail(appending ? new Unknown(refusal.reason()) : refusal);
+    }
+
+    /** Made only when it is needed. The store must look on disk for one that has grown old in a queue. */
+    String key() {
+        if (key == null) key = Keys.next();
+        return key;
+    }
+
+    boolean needsARound() {
+        return !settlingItsKey && !isDone();
+    }
+
+    /**
+     * Its logic said no on a fresh read. That appends nothing, so it stops no earlier attempt that is still on its way.
+     * With a key of our own there is none: each was answered with a Conflict, after which no copy can commit.
+     */
+    void onNo(R reason, Position head) {
+        if (decision.key == null) {
+            finish(new Outcome.Declined<>(reason, head, conflicts));
+            return;
+        }
+        settlingItsKey = true;
+        decider.store.abandon(decision.key, deadlineNanos).thenAccept(answer -> {
+            if (answer instanceof Declined) finish(new Outcome.Declined<>(reason, head, conflicts));
+            else if (answer instanceof Committed earlier) finishAs(Replay.of(this, earlier, decider.store));
+            else fail(answer);
+        });
+    }
+
+    /** Any answer to its append but a Conflict. */
+    void onAnswer(AppendResult answer) {
+        if (answer instanceof Committed committed) finish(new Outcome.Accepted<>(committed, conflicts));
+        else if (answer instanceof Declined declined) onDeclined(declined);
+        else if (answer instanceof Invalid invalid && invalid.kind() == Invalid.Kind.KEY_REUSED) onKeyReused(invalid);
+        else fail(answer);
+    }
+
+    /** Ends it because a read failed, or its own code threw. */
+    void fail(Throwable failure) {
+        Throwable cause = Causes.unwrap(failure);
+        if (cause instanceof UnavailableException unavailable) fail(unavailable.asRefusal());
+        else if (cause instanceof InvalidRequestException invalid) fail(invalid.answer());
+        else rethrow(cause);
+    }
+
+    void rethrow(Throwable fromItsCode) {
+        end();
+        outcome.completeExceptionally(fromItsCode);
+    }
+
+    private void onDeclined(Declined declined) {
+        R reason;
+        try {
+            reason = decision.reasonFor(declined);
+        } catch (RuntimeException | Error fromItsCode) {
+            rethrow(fromItsCode);
+            return;
+        }
+        if (reason == null) fail(declined);
+        else finish(new Outcome.Declined<>(reason, declined.position(), conflicts));
+    }
+
+    /** Its events may differ only because the facts do now, as the next invoice number does. */
+    private void onKeyReused(Invalid invalid) {
+        settlingItsKey = true;
+        finishAs(decider.store.lookUp(key(), deadlineNanos).thenCompose(found -> {
+            if (found.committed() == null) throw new InvalidRequestException(invalid);
+            return Replay.of(this, found.committed(), decider.store);
+        }));
+    }
+
+    private void finishAs(CompletableFuture<Outcome<R>> result) {
+        result.whenComplete((value, failure) -> {
+            if (failure == null) finish(value);
+            else fail(failure);
+        });
+    }
+
+    private void fail(AppendResult answer) {
+        finish(new Outcome.Failed<>(answer, key(), conflicts));
+    }
+
+    private void finish(Outcome<R> result) {
+        end();
+        outcome.complete(result);
+    }
+}

@@ -1,0 +1,165 @@
+package io.kestrel.client.flow;
+
+import java.util.function.LongSupplier;
+import io.kestrel.model.AppendResult.Refused;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits a client's calls and decisions in flight, so that the excess of an overload stays in the client, where waiting and
+ * refusing cost the cluster nothing. The limit grows while answers are prompt and shrinks while they queue.
+ *
+ * <p>The rest wait in order. A burst, and the backlog of an outage, stop growing and are served whole. A queue that keeps
+ * growing while the cluster answers is an overload: it is cut short, and new calls are refused while it is full.
+ */
+public final class ConcurrencyLimit {
+    public static final Refused OVERLOADED =
+            new Refused("the cluster is overloaded, so the call was not sent", Duration.ofMillis(100));
+
+    /** How often to {@link #review}, and also how long answers may queue. Other times here are counted in reviews. */
+    public static final int REVIEW_MILLIS = 100;
+
+    static final int LEAST = 32;
+
+    private static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(REVIEW_MILLIS);
+    private static final int REVIEWS_A_PERIOD = 5;
+    private static final int GROWING_PERIODS = 3;
+    private static final int BEARABLE_PERIODS_OF_WORK = 4;
+
+    /** A new leader is slow until its code has been compiled. */
+    private static final int PERIODS_OF_GRACE = 16;
+
+    private final boolean shedsExcess;
+    private final LongSupplier clock;
+    private final Queue<Task> waiting = new ArrayDeque<>();
+    private final Latency appends = new Latency();
+    private final Latency reads = new Latency();
+    private int limit = LEAST;
+    private int inFlight;
+    private long queueNanos;
+    private long reviews;
+    private boolean starting;
+
+    // The period so far, and those before it.
+    private int served;
+    private int waitingBefore;
+    private int growingPeriods;
+    private boolean overloaded;
+    private volatile boolean full;
+    private volatile boolean refusedLately;
+
+    public ConcurrencyLimit(boolean shedsExcess, LongSupplier clock) {
+        this.clock = clock;
+        this.shedsExcess = shedsExcess;
+    }
+
+    /** Whether to refuse a new call. Any thread may ask, so that most calls of an overload cost the loop nothing. */
+    public boolean refusesNewCall() {
+        if (!full) return false;
+        if (!refusedLately) refusedLately = true;
+        return true;
+    }
+
+    /** How much longer than at their quickest the latest answers took. */
+    public long queueNanos() {
+        return queueNanos;
+    }
+
+    /** Starts the task now or in its turn, or gives it up. */
+    public void offer(Task task) {
+        if (inFlight < limit && waiting.isEmpty()) {
+            start(task);
+            return;
+        }
+        task.queuedNanos = clock.getAsLong();
+        waiting.add(task);
+        noteIfFull();
+    }
+
+    /** Not for a Conflict, which the leader may have held until its turn. */
+    public void onAnswer(boolean toAppend, long tookNanos) {
+        boolean prompt = (toAppend ? appends : reads).add(tookNanos) <= TOLERATED_NANOS;
+        if (prompt && !isCongested() && !waiting.isEmpty()) limit++;
+    }
+
+    public void onNewLeader() {
+        growingPeriods = -PERIODS_OF_GRACE;
+    }
+
+    public void review() {
+        long meanNanos = Math.max(appends.takeMeanQueueNanos(), reads.takeMeanQueueNanos());
+        if (meanNanos >= 0 || inFlight == 0) queueNanos = Math.max(0, meanNanos);
+        // Silence is an outage, or every place is taken by a loser that waits for its turn. Neither is congestion.
+        else if (!overloaded) queueNanos -= queueNanos / 8;
+
+        if (meanNanos > TOLERATED_NANOS) {
+            limit = Math.max(LEAST, Math.min(limit, inFlight) / 4 * 3);
+            if (limit == LEAST) {
+                appends.doubtTheQuickest();
+                reads.doubtTheQuickest();
+            }
+        } else if (!waiting.isEmpty()) {
+            limit = Math.max(limit, inFlight + (meanNanos < 0 && !isCongested() ? inFlight : 1));
+        }
+        if (shedsExcess && ++reviews % REVIEWS_A_PERIOD == 0) watchForOverload();
+        startWaiting();
+    }
+
+    void onReleased() {
+        inFlight--;
+        served++;
+        if (!waiting.isEmpty()) startWaiting();
+    }
+
+    private boolean isCongested() {
+        return queueNanos > TOLERATED_NANOS;
+    }
+
+    private void watchForOverload() {
+        boolean grew = served > 0 && waiting.size() > waitingBefore;
+        growingPeriods = grew || growingPeriods < 0 ? growingPeriods + 1 : 0;
+        boolean tooLong = growingPeriods >= GROWING_PERIODS && waiting.size() > BEARABLE_PERIODS_OF_WORK * served;
+        overloaded = tooLong || refusedLately;
+        refusedLately = false;
+        // Serving the oldest would keep every later call waiting for seconds after the load has eased.
+        while (overloaded && waiting.size() > limit) waiting.remove().giveUp(OVERLOADED);
+        waitingBefore = waiting.size();
+        served = 0;
+    }
+
+    private void startWaiting() {
+        // A task may end as it starts, which leads back here.
+        if (starting) return;
+        starting = true;
+        try {
+            while (inFlight < limit && !waiting.isEmpty()) {
+                Task task = waiting.remove();
+                if (task.isDone() || isTooLate(task)) task.giveUp(OVERLOADED);
+                else start(task);
+            }
+        } finally {
+            starting = false;
+        }
+        noteIfFull();
+    }
+
+    /** Sent with its time nearly up, it would cost the cluster as much as any other, and end as Unknown. */
+    private boolean isTooLate(Task task) {
+        long nowNanos = clock.getAsLong();
+        long leftNanos = task.deadlineNanos - nowNanos;
+        return leftNanos < nowNanos - task.queuedNanos && leftNanos < 3 * queueNanos + TOLERATED_NANOS;
+    }
+
+    private void start(Task task) {
+        inFlight++;
+        task.limit = this;
+        task.start();
+    }
+
+    private void noteIfFull() {
+        boolean fullNow = overloaded && waiting.size() >= limit;
+        if (full != fullNow) full = fullNow;
+    }
+}

@@ -1,0 +1,34 @@
+package io.kestrel.client.flow;
+
+import java.util.concurrent.TimeUnit;
+
+/** How long one kind of call queues, wherever that is: in a socket, in a node, or among this client's retries. */
+final class Latency {
+    private static final long FURTHEST_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** The quickest answer is put down to distance and disks, and the rest to a queue. */
+    private long quickestNanos = FURTHEST_NANOS;
+    private long sumNanos;
+    private int answers;
+
+    /** Returns how long this answer queued. */
+    long add(long nanos) {
+        quickestNanos = Math.min(quickestNanos, nanos);
+        sumNanos += nanos;
+        answers++;
+        return nanos - quickestNanos;
+    }
+
+    /** The mean since it was last taken, or -1 if nothing was answered. */
+    long takeMeanQueueNanos() {
+        long mean = answers == 0 ? -1 : Math.max(0, sumNanos / answers - quickestNanos);
+        sumNanos = 0;
+        answers = 0;
+        return mean;
+    }
+
+    /** Answers are slow with few calls in flight, so the node may be further away than the last one was. */
+    void doubtTheQuickest() {
+        quickestNanos = Math.min(FURTHEST_NANOS, quickestNanos + FURTHEST_NANOS / 300);
+    }
+}

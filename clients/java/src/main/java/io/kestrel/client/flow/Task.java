@@ -1,0 +1,48 @@
+package io.kestrel.client.flow;
+
+import io.kestrel.model.AppendResult.Refused;
+import org.jspecify.annotations.Nullable;
+
+/** A call or a decision: something that may have to wait for a place, and is answered by its deadline. */
+public abstract class Task {
+    /** On the scale of {@link System#nanoTime()}. */
+    public final long deadlineNanos;
+
+    // It is its own entry in the list of deadlines, so that keeping one allocates nothing.
+    @Nullable Deadlines list;
+    @Nullable Task older;
+    @Nullable Task newer;
+
+    /** Set while it has a place there. */
+    @Nullable ConcurrencyLimit limit;
+    long queuedNanos;
+
+    protected Task(long deadlineNanos) {
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** Whether its caller has an answer, which another thread may have given. */
+    public abstract boolean isDone();
+
+    public abstract void start();
+
+    /**
+     * Ends it with the best answer that is known.
+     *
+     * @param why null if its deadline has passed
+     */
+    public abstract void giveUp(@Nullable Refused why);
+
+    /** Lets another task have its place. It goes on without one. */
+    public final void releasePlace() {
+        ConcurrencyLimit held = limit;
+        limit = null;
+        if (held != null) held.onReleased();
+    }
+
+    /** It is over. */
+    public final void end() {
+        if (list != null) list.remove(this);
+        releasePlace();
+    }
+}

@@ -1,0 +1,261 @@
+package io.kestrel.client.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.kestrel.model.AppendResult.Refused;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** On a clock of its own. */
+class ConcurrencyLimitTest {
+    private static final long MILLI = 1_000_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** What a congested cluster serves between two reviews. */
+    private static final int CAPACITY = ConcurrencyLimit.LEAST;
+
+    private final List<Task> sent = new ArrayList<>();
+    private long nowNanos;
+    private ConcurrencyLimit limit = new ConcurrencyLimit(true, () -> nowNanos);
+    private int refused;
+
+    @BeforeEach
+    void learnTheDistance() {
+        offer(1);
+        answerAll(1, 1);
+    }
+
+    @Test
+    void aBurstDoublesTheLimitWithEachRoundTripAndIsServedWhole() {
+        offer(50_000);
+        assertThat(sent).hasSize(CAPACITY);
+
+        int answered = 0;
+        for (int roundTrip = 0; roundTrip < 11; roundTrip++) answered += answerAll(1, 1);
+
+        assertThat(answered).isEqualTo(50_000);
+    }
+
+    @Test
+    void anOutageSoonHoldsNoCallBack() {
+        congest();
+        offer(5_000);
+
+        for (int review = 0; review < 25; review++) pass(100);
+
+        assertThat(sent).hasSize(5_000);
+    }
+
+    @Test
+    void callsThatAreHeldForTheirTurnDoNotBlockTheRest() {
+        offer(4 * CAPACITY);
+
+        pass(100);
+        pass(100);
+
+        assertThat(sent).hasSize(4 * CAPACITY);
+    }
+
+    @Test
+    void aClusterThatHasMovedAwayIsNotTakenForBusyForEver() {
+        for (int round = 0; round < 200; round++) {
+            offer(10);
+            answerAll(200, 200);
+        }
+
+        offer(5_000);
+        for (int round = 0; round < 5; round++) answerAll(200, 200);
+
+        assertThat(sent).hasSizeGreaterThan(500);
+    }
+
+    @Test
+    void aLastingOverloadIsRefusedAndLeavesLittleToClear() {
+        congest();
+
+        assertThat(run(3 * CAPACITY, 9)).as("it could still be a burst").isZero();
+        run(3 * CAPACITY, 50);
+        assertThat(run(3 * CAPACITY, 50)).isCloseTo(2 * CAPACITY * 50, withinPercentage(5));
+
+        run(0, 3);
+        assertThat(sent).isEmpty();
+        run(1, 25);
+        assertThat(run(20 * CAPACITY, 1)).as("a later burst").isZero();
+    }
+
+    @Test
+    void aBurstOrASlightExcessIsNotRefused() {
+        congest();
+
+        assertThat(run(2 * CAPACITY, 10) + run(CAPACITY / 2, 30)).isZero();
+        assertThat(run(CAPACITY + 3, 200)).isZero();
+    }
+
+    @Test
+    void aLargeBurstIsNotRefusedBecauseOtherCallsTrickleInBehindIt() {
+        congest();
+
+        assertThat(run(40 * CAPACITY, 1) + run(CAPACITY / 4, 80)).isZero();
+    }
+
+    @Test
+    void aSlightExcessIsRefusedInTheEndBeforeAnyCallRunsOutOfTime() {
+        congest();
+
+        assertThat(run(CAPACITY + 3, 300)).isPositive();
+    }
+
+    @Test
+    void theBacklogOfAnOutageIsNotRefused() {
+        congest();
+        for (int review = 0; review < 20; review++) {
+            offer(CAPACITY / 2);
+            pass(100);
+        }
+
+        assertThat(run(CAPACITY / 2, 50)).isZero();
+    }
+
+    @Test
+    void aNewLeaderMayBeSlowForAFewSeconds() {
+        congest();
+        limit.onNewLeader();
+
+        assertThat(run(3 * CAPACITY / 2, 80) + run(CAPACITY / 2, 100)).isZero();
+    }
+
+    @Test
+    void aPauseOfTheClientItselfExcusesNoOverload() {
+        congest();
+        offer(1);
+        pass(2_000);
+
+        assertThat(run(3 * CAPACITY, 30)).isPositive();
+    }
+
+    @Test
+    void refusalsEndWithTheOverload() {
+        congest();
+        assertThat(run(2 * CAPACITY, 22) + run(CAPACITY, 15)).isPositive();
+
+        assertThat(run(CAPACITY, 50)).isZero();
+    }
+
+    @Test
+    void aBusyClientSoonRegainsItsRateThoughAnswersAreNotAtTheirQuickest() {
+        congest();
+        offer(50_000);
+
+        for (int review = 0; review < 8; review++) answerAll(30, 30);
+
+        assertThat(sent).hasSizeGreaterThan(1_000);
+    }
+
+    @Test
+    void aShortButHeavyOverloadLosesItsBacklogToo() {
+        congest();
+        assertThat(run(3 * CAPACITY, 32)).isPositive();
+
+        run(0, 5);
+
+        assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void withoutSheddingEveryCallGetsItsTurn() {
+        limit = new ConcurrencyLimit(false, () -> nowNanos);
+        congest();
+
+        assertThat(run(3 * CAPACITY, 30) + run(0, 70)).isZero();
+        assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void aCallWhoseTimeIsNearlyUpIsNotSent() {
+        congest();
+        offer(100);
+
+        answerAll(9_950, 9_950);
+
+        assertThat(sent).isEmpty();
+        assertThat(refused).isEqualTo(100 - CAPACITY);
+    }
+
+    @Test
+    void everyTaskEndsByItsDeadlineInWhateverOrderTheyCame() {
+        Deadlines deadlines = new Deadlines();
+        for (int i = 0; i < 40_000; i++) deadlines.add(new Plain(i % 2 == 0 ? 1_000 * MILLI : 100 * MILLI));
+
+        for (nowNanos = 90 * MILLI; nowNanos <= 120 * MILLI; nowNanos += 10 * MILLI) deadlines.expire(nowNanos);
+        assertThat(deadlines.size()).isEqualTo(20_000);
+
+        deadlines.expire(1_000 * MILLI);
+        assertThat(refused).isEqualTo(40_000);
+    }
+
+    /** The cluster answers all that was sent once a review, slowly enough to keep the limit down. Returns refusals. */
+    private int run(int perReview, int reviews) {
+        int before = refused;
+        for (int review = 0; review < reviews; review++) {
+            for (int i = 0; i < perReview; i++) {
+                if (limit.refusesNewCall()) refused++;
+                else offer(1);
+            }
+            answerAll(100, 500);
+        }
+        return refused - before;
+    }
+
+    private void congest() {
+        offer(1);
+        answerAll(500, 500);
+    }
+
+    private void offer(int calls) {
+        for (int i = 0; i < calls; i++) limit.offer(new Plain(nowNanos + TIMEOUT.toNanos()));
+    }
+
+    private int answerAll(int afterMillis, int tookMillis) {
+        List<Task> answered = List.copyOf(sent);
+        sent.clear();
+        nowNanos += afterMillis * MILLI;
+        for (Task task : answered) {
+            limit.onAnswer(true, tookMillis * MILLI);
+            task.end();
+        }
+        limit.review();
+        return answered.size();
+    }
+
+    private void pass(int millis) {
+        nowNanos += millis * MILLI;
+        limit.review();
+    }
+
+    private final class Plain extends Task {
+        Plain(long deadlineNanos) {
+            super(deadlineNanos);
+        }
+
+        @Override
+        public boolean isDone() {
+            return false;
+        }
+
+        @Override
+        public void start() {
+            sent.add(this);
+        }
+
+        @Override
+        public void giveUp(@Nullable Refused why) {
+            refused++;
+            end();
+        }
+    }
+}
