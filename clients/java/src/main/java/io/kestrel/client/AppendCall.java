@@ -1,18 +1,18 @@
 package io.kestrel.client;
 
 import io.kestrel.model.Append;
-import io.kestrel.model.AppendResult.Declined;
-import io.kestrel.protocol.direct.RequestsMessage;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
 import io.kestrel.protocol.direct.Answer;
+import io.kestrel.protocol.direct.RequestsMessage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -92,7 +92,10 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     /** A Declined of an append marked as never sent is not recorded, so it does not stop a later attempt from committing. */
     private boolean isOutdated(AppendResult result, int attempt) {
-        return result instanceof Declined && attempt == 1 && attempts > 1 && request.members().get(0).neverSent();
+        return result instanceof Declined
+                && attempt == 1
+                && attempts > 1
+                && request.members().get(0).neverSent();
     }
 
     /** Most kinds of Invalid hold for every copy of a request. These say nothing about an earlier one. */
@@ -118,7 +121,8 @@ final class AppendCall extends Call<List<AppendResult>> {
         long reach = 0;
         for (int i = 0; i < results.size(); i++) {
             AppendResult result = results.get(i);
-            if (result instanceof Declined declined) reach = Math.max(reach, declined.position().value());
+            if (result instanceof Declined declined)
+                reach = Math.max(reach, declined.position().value());
             if (result instanceof Committed committed)
                 reach = Math.max(reach, committed.last().value());
             if (result instanceof Conflict conflict) {

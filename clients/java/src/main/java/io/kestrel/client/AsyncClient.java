@@ -2,9 +2,9 @@ package io.kestrel.client;
 
 import static io.kestrel.client.flow.ConcurrencyLimit.OVERLOADED;
 
-import io.kestrel.client.decision.PendingDecision;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
+import io.kestrel.client.decision.PendingDecision;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -45,7 +45,9 @@ public final class AsyncClient {
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
         if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
-        return backed(route.append(unmarked(group), false, deadlineNanos()), group.members().size());
+        return backed(
+                route.append(unmarked(group), false, deadlineNanos()),
+                group.members().size());
     }
 
     /** This future never fails. */

@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
-import java.util.Collections;
 import io.kestrel.model.AppendResult;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

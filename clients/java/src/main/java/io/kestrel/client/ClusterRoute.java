@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
+import io.kestrel.client.decision.Decider;
 import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Task;
-import io.kestrel.client.decision.Decider;
 import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
@@ -70,8 +70,7 @@ final class ClusterRoute extends Route {
 
     @Override
     int slackTicks() {
-        return Loop.ticksIn(
-                (int) Math.min(MOST_SLACK_MILLIS, 2 * TimeUnit.NANOSECONDS.toMillis(limit.queueNanos())));
+        return Loop.ticksIn((int) Math.min(MOST_SLACK_MILLIS, 2 * TimeUnit.NANOSECONDS.toMillis(limit.queueNanos())));
     }
 
     @Override
@@ -95,7 +94,8 @@ final class ClusterRoute extends Route {
     /** Reads go to a read replica, unless a buyer would have to wait there for events that a voter has already. */
     private @Nullable Node nodeForRead(ReadCall<?> call) {
         Node replica = call.attempts == 0 ? members.replicaReader() : null;
-        boolean suits = replica != null && (!call.ofADecision || call.isSatisfiedBy(Math.max(seenLongAgo, replica.reached)));
+        boolean suits =
+                replica != null && (!call.ofADecision || call.isSatisfiedBy(Math.max(seenLongAgo, replica.reached)));
         return suits ? replica : members.forReads();
     }
 

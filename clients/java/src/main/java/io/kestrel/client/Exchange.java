@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.client.Attempts.Attempt;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.kestrel.client.Attempts.Attempt;
 import io.kestrel.client.transport.Stream;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
@@ -185,7 +185,8 @@ final class Exchange implements Stream.Listener {
                 underWay[call.kind.ordinal()]--;
                 continue;
             }
-            call.writeTo(message, unanswered.add(attempt), timeoutMillis(call.deadlineNanos - nowNanos), attempt.number);
+            call.writeTo(
+                    message, unanswered.add(attempt), timeoutMillis(call.deadlineNanos - nowNanos), attempt.number);
         }
         return message.sizeBytes() > 0;
     }

@@ -225,8 +225,7 @@ final class Feed<T> {
             receive(
                     this,
                     page,
-                    length
-                            + OVERHEAD_BYTES * (1L + page.matches().events().size()));
+                    length + OVERHEAD_BYTES * (1L + page.matches().events().size()));
         }
 
         @Override

@@ -48,7 +48,10 @@ public final class NodeHandle implements AutoCloseable {
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
-        return Backstop.limitAppend(route.append(group, false, deadlineNanos(timeout)), group.members().size(), timeout);
+        return Backstop.limitAppend(
+                route.append(group, false, deadlineNanos(timeout)),
+                group.members().size(),
+                timeout);
     }
 
     public CompletableFuture<AppendResult> abandon(String key, Duration timeout) {

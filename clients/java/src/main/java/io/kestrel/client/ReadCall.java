@@ -70,7 +70,8 @@ abstract class ReadCall<T> extends Call<T> {
 
     /** Whether a node that has reached this position need not wait to answer it. */
     final boolean isSatisfiedBy(long position) {
-        return consistency instanceof Consistency.AtLeast atLeast && atLeast.position().value() <= position;
+        return consistency instanceof Consistency.AtLeast atLeast
+                && atLeast.position().value() <= position;
     }
 
     final @Nullable T failed(Answer reply) {

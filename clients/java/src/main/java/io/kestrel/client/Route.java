@@ -3,8 +3,8 @@ package io.kestrel.client;
 import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Deadlines;
 import io.kestrel.client.flow.Task;
-import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
@@ -126,7 +126,8 @@ abstract class Route {
         }
     }
 
-    final CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, boolean ofADecision, long deadlineNanos) {
+    final CompletableFuture<KeyLookup> lookUp(
+            String key, Consistency consistency, boolean ofADecision, long deadlineNanos) {
         try {
             return submit(ReadCall.of(this, key, consistency, deadlineNanos), ofADecision);
         } catch (InvalidRequestException invalid) {
@@ -136,7 +137,8 @@ abstract class Route {
 
     final Consistency notGoingBack(Consistency wanted) {
         long seen = lastSeen();
-        boolean behind = wanted instanceof Consistency.AtLeast atLeast && atLeast.position().value() < seen;
+        boolean behind = wanted instanceof Consistency.AtLeast atLeast
+                && atLeast.position().value() < seen;
         return behind ? Consistency.atLeast(Position.of(seen)) : wanted;
     }
 

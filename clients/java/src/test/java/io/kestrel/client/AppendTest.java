@@ -96,7 +96,8 @@ class AppendTest {
             assertThat(client.abandon("order-17")).isInstanceOf(Unknown.class);
             assertThat(client.decide(Decision.toAppend(SALE.events())))
                     .isInstanceOfSatisfying(
-                            Outcome.Failed.class, failed -> assertThat(failed.answer()).isInstanceOf(Unknown.class));
+                            Outcome.Failed.class,
+                            failed -> assertThat(failed.answer()).isInstanceOf(Unknown.class));
             assertThatThrownBy(() -> client.count(Query.ALL)).isInstanceOf(UnavailableException.class);
 
             assertThat(released.complete(null)).as("it was still held up").isTrue();
@@ -134,7 +135,9 @@ class AppendTest {
     void aCallersKeyIsNeverMarkedAsNeverSent() {
         cluster.connectAndSettle().append(SALE.withNeverSent(true));
 
-        assertThat(cluster.received(Wire.Request::hasAppend)).singleElement().matches(sent -> !sent.getAppend().getNeverSent());
+        assertThat(cluster.received(Wire.Request::hasAppend))
+                .singleElement()
+                .matches(sent -> !sent.getAppend().getNeverSent());
     }
 
     @Test
@@ -144,7 +147,8 @@ class AppendTest {
 
         assertThat(client.abandon(SALE.key())).isEqualTo(new Committed(Position.of(1), Position.of(1), true));
         assertThat(client.abandon("order-18")).isInstanceOf(AppendResult.Declined.class);
-        assertThat(client.append(Append.of(Event.of("E")).withKey("order-18"))).isInstanceOf(AppendResult.Declined.class);
+        assertThat(client.append(Append.of(Event.of("E")).withKey("order-18")))
+                .isInstanceOf(AppendResult.Declined.class);
         assertThat(client.abandon("")).isInstanceOf(Invalid.class);
     }
 
@@ -307,9 +311,11 @@ class AppendTest {
     }
 
     private AppendResult giveUpAfter(int attempts, Wire.Reply... replies) {
-        AppendCall call = AppendCall.of(new SingleRoute(cluster.runtime.nextLoop(), "unused:1", Credentials.none()), Group.of(SALE), 0);
+        AppendCall call = AppendCall.of(
+                new SingleRoute(cluster.runtime.nextLoop(), "unused:1", Credentials.none()), Group.of(SALE), 0);
         for (int i = 0; i < attempts; i++) call.countAsSent();
-        for (Wire.Reply reply : replies) assertThat(call.interpret(Answer.of(reply), 1)).isNull();
+        for (Wire.Reply reply : replies)
+            assertThat(call.interpret(Answer.of(reply), 1)).isNull();
         call.giveUp(null);
         return call.answer.join().get(0);
     }

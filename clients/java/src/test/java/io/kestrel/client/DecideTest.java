@@ -3,25 +3,23 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.TimeUnit;
-import io.kestrel.model.Limit;
-import io.kestrel.model.Rule;
-import io.kestrel.model.Group;
-import io.kestrel.model.StoredEvent;
-import io.kestrel.client.decision.Outcome.KeyReused;
-import java.util.function.Function;
-import io.kestrel.client.decision.Facts;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
+import io.kestrel.client.decision.Facts;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Outcome.Accepted;
 import io.kestrel.client.decision.Outcome.Declined;
 import io.kestrel.client.decision.Outcome.Failed;
+import io.kestrel.client.decision.Outcome.KeyReused;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +27,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -157,7 +157,8 @@ class DecideTest {
         cluster.log.add(Event.of("Sold", "seat:A1"));
 
         assertThat(client.decide(buy("A1"))).isInstanceOf(Declined.class);
-        assertThat(cluster.received(request -> request.hasLookUp() || request.hasAbandon())).isEmpty();
+        assertThat(cluster.received(request -> request.hasLookUp() || request.hasAbandon()))
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -185,7 +186,8 @@ class DecideTest {
     void aSwapAtTheLimitPasses() {
         client.decide(use(CODE, 10));
 
-        assertThat(client.decide(Decision.<String>toAppend(Event.of("Returned"), used()).within(CODE, "used up")))
+        assertThat(client.decide(
+                        Decision.<String>toAppend(Event.of("Returned"), used()).within(CODE, "used up")))
                 .isInstanceOf(Accepted.class);
     }
 
@@ -216,9 +218,8 @@ class DecideTest {
 
     @Test
     void aDecisionDoesNotWaitForAHotOneWithWhichItOnlySharesAFactThatNeitherChanges() {
-        cluster.onAppend = group -> group.members().get(0).events().get(0).tags().contains("page:hot")
-                ? null
-                : cluster.log.append(group);
+        cluster.onAppend = group ->
+                group.members().get(0).events().get(0).tags().contains("page:hot") ? null : cluster.log.append(group);
         var hot = start(client, Collections.nCopies(100, edit("page:hot")));
         FakeCluster.await(() -> cluster.nodes.get(0).appends.get() == 1);
 
@@ -247,7 +248,9 @@ class DecideTest {
                 .isEqualTo(LongStream.rangeClosed(1, 51)
                         .mapToObj(DecideTest::invoice)
                         .toList());
-        assertThat(client.stats().appends()).as("one lost attempt, and groups of 4, 16 and 30").isEqualTo(4);
+        assertThat(client.stats().appends())
+                .as("one lost attempt, and groups of 4, 16 and 30")
+                .isEqualTo(4);
     }
 
     @Test
@@ -289,7 +292,12 @@ class DecideTest {
             return cluster.log.append(group);
         };
 
-        var outcomes = together(client, List.of(buyCounting("A0", "fan:ada", Query.tagged("fan:ada"), 2), buyCounting("A1", "fan:ada", Query.tagged("fan:ada"), 2), buyCounting("A2", "fan:ada", Query.tagged("fan:ada"), 2)))
+        var outcomes = together(
+                        client,
+                        List.of(
+                                buyCounting("A0", "fan:ada", Query.tagged("fan:ada"), 2),
+                                buyCounting("A1", "fan:ada", Query.tagged("fan:ada"), 2),
+                                buyCounting("A2", "fan:ada", Query.tagged("fan:ada"), 2)))
                 .subList(1, 3);
 
         assertThat(outcomes.get(0)).isInstanceOf(Declined.class);
@@ -431,16 +439,22 @@ class DecideTest {
         Fact<Long> used = Fact.count(limited);
         return Decision.given(taken, used).then(facts -> {
             if (facts.get(taken)) return Verdict.no("taken");
-            return facts.get(used) >= most ? Verdict.no("used up") : Verdict.append(Event.of("Sold", "seat:" + seat, fan));
+            return facts.get(used) >= most
+                    ? Verdict.no("used up")
+                    : Verdict.append(Event.of("Sold", "seat:" + seat, fan));
         });
     }
 
     private static Fact<Boolean> taken(String seat) {
-        return Fact.latest(Query.tagged("seat:" + seat)).map(last -> last.isPresent() && last.get().type().equals("Sold"));
+        return Fact.latest(Query.tagged("seat:" + seat))
+                .map(last -> last.isPresent() && last.get().type().equals("Sold"));
     }
 
     private static Decision<String> move(long amount) {
-        Fact<Long> balance = Fact.fold(Query.tagged("account"), 0L, (sum, event) -> sum + Long.parseLong(event.data().asText()));
+        Fact<Long> balance = Fact.fold(
+                Query.tagged("account"),
+                0L,
+                (sum, event) -> sum + Long.parseLong(event.data().asText()));
         return Decision.given(balance)
                 .then(facts -> facts.get(balance) + amount < 0
                         ? Verdict.no("insufficient funds")

@@ -151,7 +151,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
             if (answers != null && request.hasGroup()) reply.setGroup(ToWire.groupResult(answers));
         } else if (request.hasAbandon()) {
             Group abandoning = Group.abandoning(request.getAbandon().getKey());
-            if (!cutOff) reply.setAppend(ToWire.appendResult(cluster.log.append(abandoning).get(0)));
+            if (!cutOff)
+                reply.setAppend(
+                        ToWire.appendResult(cluster.log.append(abandoning).get(0)));
         } else if (request.hasRead()) {
             reads.incrementAndGet();
             Read read = FromWire.read(request.getRead());

@@ -1,13 +1,11 @@
 package io.kestrel.client;
 
-import io.kestrel.model.AppendResult.Declined;
-import io.kestrel.model.Limit;
-import io.kestrel.model.Rule;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Missed;
@@ -15,9 +13,11 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayList;
@@ -87,7 +87,8 @@ final class PlainLog {
         if (earlier == null) return closedKeys.get(append.key());
         List<Event> stored = events().subList(
                         (int) earlier.first().value() - 1, (int) earlier.last().value());
-        if (append.isAbandon() || stored.equals(append.events())) return new Committed(earlier.first(), earlier.last(), true);
+        if (append.isAbandon() || stored.equals(append.events()))
+            return new Committed(earlier.first(), earlier.last(), true);
         return new Invalid(Invalid.Kind.KEY_REUSED, "key", "was used for other events");
     }
 

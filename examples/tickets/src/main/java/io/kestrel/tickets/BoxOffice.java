@@ -1,11 +1,9 @@
 package io.kestrel.tickets;
 
-import io.kestrel.client.decision.Facts;
-import io.kestrel.model.Limit;
-import java.util.Optional;
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
+import io.kestrel.client.decision.Facts;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Append;
@@ -15,10 +13,12 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Sells tickets under three rules: a seat has one holder, a fan has few tickets, and a promo code has limited uses. */
@@ -86,7 +86,8 @@ public final class BoxOffice {
     private Decision<Refusal> withinLimits(Order order, List<Event> events) {
         List<Fact<Optional<Event>>> seats = latestOnEachSeat(events);
         Decision<Refusal> decision = Decision.given(seats)
-                .<Refusal>then(facts -> anyIsTaken(seats, facts) ? Verdict.no(Refusal.SEAT_TAKEN) : Verdict.append(events))
+                .<Refusal>then(
+                        facts -> anyIsTaken(seats, facts) ? Verdict.no(Refusal.SEAT_TAKEN) : Verdict.append(events))
                 .within(TicketEvents.ticketsOf(order.fan(), rules), Refusal.FAN_LIMIT);
         if (order.promo() == null) return decision;
         return decision.within(TicketEvents.usesOf(order.promo(), rules), Refusal.PROMO_USED_UP);
@@ -124,7 +125,8 @@ public final class BoxOffice {
 
     private static List<Fact<Optional<Event>>> latestOnEachSeat(List<Event> events) {
         List<Fact<Optional<Event>>> seats = new ArrayList<>(events.size());
-        for (int i = 0; i < events.size(); i++) seats.add(Fact.latest(Query.tagged(TicketEvents.seatOf(events.get(i)))));
+        for (int i = 0; i < events.size(); i++)
+            seats.add(Fact.latest(Query.tagged(TicketEvents.seatOf(events.get(i)))));
         return seats;
     }
 

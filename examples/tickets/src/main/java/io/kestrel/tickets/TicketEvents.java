@@ -1,8 +1,8 @@
 package io.kestrel.tickets;
 
-import io.kestrel.model.Limit;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

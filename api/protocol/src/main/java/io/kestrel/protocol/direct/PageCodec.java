@@ -10,8 +10,10 @@ import java.util.function.BiConsumer;
 
 /** The streaming methods of {@code kestrel.v1.Store}, with {@link EventPage} in place of their generated answers. */
 public final class PageCodec {
-    public static final MethodDescriptor<Wire.SubscribeRequest, EventPage> SUBSCRIBE =
-            answering(StoreGrpc.getSubscribeMethod(), PageCodec::writeDelivery, bytes -> EventReader.delivery(bytes, bytes.length));
+    public static final MethodDescriptor<Wire.SubscribeRequest, EventPage> SUBSCRIBE = answering(
+            StoreGrpc.getSubscribeMethod(),
+            PageCodec::writeDelivery,
+            bytes -> EventReader.delivery(bytes, bytes.length));
     public static final MethodDescriptor<Wire.ScanRequest, EventPage> SCAN =
             answering(StoreGrpc.getScanMethod(), PageCodec::writePage, bytes -> EventReader.page(bytes, bytes.length));
 

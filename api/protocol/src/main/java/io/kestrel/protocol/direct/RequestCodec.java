@@ -1,6 +1,5 @@
 package io.kestrel.protocol.direct;
 
-import java.util.List;
 import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
@@ -12,6 +11,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.protocol.Wire;
+import java.util.List;
 
 /** Writes the {@code call} of a {@code Request}. It loops by index, since an iterator would be an object. */
 final class RequestCodec {

@@ -4,8 +4,8 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.Selection;
-import java.util.List;
 import io.kestrel.protocol.Wire;
+import java.util.List;
 import java.util.UUID;
 
 /** Gathers calls into one {@code Requests} message. With none, it is a ping. */

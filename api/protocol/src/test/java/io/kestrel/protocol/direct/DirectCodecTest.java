@@ -3,7 +3,6 @@ package io.kestrel.protocol.direct;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import java.util.ArrayList;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.kestrel.disks.Mutations;
@@ -27,6 +26,7 @@ import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -108,9 +108,12 @@ class DirectCodecTest {
 
             byte[] message = news.clone().addAllReplies(replies).build().toByteArray();
 
-            assertThat(reader.news(Arrays.copyOf(message, message.length + 9), message.length)).isEqualTo(news.build());
+            assertThat(reader.news(Arrays.copyOf(message, message.length + 9), message.length))
+                    .isEqualTo(news.build());
             assertThat(repliesIn(message))
-                    .isEqualTo(replies.stream().map(reply -> Map.entry(reply.getId(), Answer.of(reply))).toList());
+                    .isEqualTo(replies.stream()
+                            .map(reply -> Map.entry(reply.getId(), Answer.of(reply)))
+                            .toList());
         }
     }
 

@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decision<R> {
     /** A limit, what to say when it is reached, and the limits that were added before it. */
-    private record Bound<R>(Function<Facts, Limit> limit, R reason, int index, @Nullable Bound<R> earlier) {}
+    private record Bound<R>(
+            Function<Facts, Limit> limit,
+            R reason,
+            int index,
+            @Nullable Bound<R> earlier) {}
 
     /** The first half of a decision. */
     public static final class Given {

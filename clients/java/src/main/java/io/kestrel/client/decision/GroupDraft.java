@@ -72,14 +72,16 @@ final class GroupDraft implements Facts {
         Clause[] clauses = new Clause[decision.facts.size()];
         for (int i = 0; i < clauses.length; i++) {
             Selection selection = decision.facts.get(i).selection();
-            clauses[i] = Clause.noneAfter(selection.query(), readings.get(selection).asOf());
+            clauses[i] =
+                    Clause.noneAfter(selection.query(), readings.get(selection).asOf());
             if (!mayMatch(selection.query()) || !changes(selection.query())) continue;
             if (shared == null) shared = new LinkedHashSet<>();
             shared.add(clauses[i]);
         }
         boolean wantsMissed = members.isEmpty() && clauses.length > 0;
         members.add(new Append(events, Condition.of(clauses), limits, key, wantsMissed, false));
-        for (int i = 0; i < events.size(); i++) dataBytes += events.get(i).data().size();
+        for (int i = 0; i < events.size(); i++)
+            dataBytes += events.get(i).data().size();
     }
 
     long dataBytes() {

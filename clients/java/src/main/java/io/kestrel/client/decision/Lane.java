@@ -99,7 +99,8 @@ final class Lane {
         int items = 0;
         for (PendingDecision<?> call : queue) {
             items += 2 * call.decision.limitCount();
-            for (Fact<?> fact : call.decision.facts) items += Math.max(1, fact.selection().query().items().size());
+            for (Fact<?> fact : call.decision.facts)
+                items += Math.max(1, fact.selection().query().items().size());
             if (!round.isEmpty() && (items > MOST_QUERY_ITEMS || round.size() == roundSize || call.alone)) break;
             if (call.decision.key == null || keys.add(call.decision.key)) round.add(call);
         }
@@ -114,7 +115,8 @@ final class Lane {
                 decideAndAppend(round, fresh ? result.head() : null);
                 return;
             }
-            if (failure instanceof InvalidRequestException && round.size() > 1) round.forEach(call -> call.alone = true);
+            if (failure instanceof InvalidRequestException && round.size() > 1)
+                round.forEach(call -> call.alone = true);
             else round.forEach(call -> call.fail(failure));
             endRound();
         });
@@ -200,7 +202,9 @@ final class Lane {
                 lostToARival |= conflict.cause() instanceof BrokenClause;
                 if (lostToARival) call.conflicts++;
                 call.needsFreshRead = !caughtUp;
-            } else if (answer instanceof Invalid invalid && invalid.kind() != Invalid.Kind.KEY_REUSED && members.size() > 1) {
+            } else if (answer instanceof Invalid invalid
+                    && invalid.kind() != Invalid.Kind.KEY_REUSED
+                    && members.size() > 1) {
                 call.alone = true;
             } else {
                 call.onAnswer(answer);
@@ -215,7 +219,9 @@ final class Lane {
         if (missed == null || missed.truncated() || !(conflict.cause() instanceof BrokenClause broken)) return false;
         List<Clause> sharedClauses = group.shared().clauses();
         readings.catchUp(
-                broken.clause() < sharedClauses.size() ? sharedClauses : group.members().get(0).condition().clauses(),
+                broken.clause() < sharedClauses.size()
+                        ? sharedClauses
+                        : group.members().get(0).condition().clauses(),
                 missed);
         return true;
     }
@@ -224,7 +230,8 @@ final class Lane {
         if (round.size() == 1) {
             List<Fact<?>> facts = round.get(0).decision.facts;
             Selection[] selections = new Selection[facts.size()];
-            for (int i = 0; i < selections.length; i++) selections[i] = facts.get(i).selection();
+            for (int i = 0; i < selections.length; i++)
+                selections[i] = facts.get(i).selection();
             return List.of(selections);
         }
         Set<Selection> distinct = new LinkedHashSet<>();

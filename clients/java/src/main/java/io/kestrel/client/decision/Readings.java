@@ -33,7 +33,8 @@ final class Readings {
 
     static Readings of(List<Selection> selections, ReadResult result) {
         Reading[] readings = new Reading[selections.size()];
-        for (int i = 0; i < readings.length; i++) readings[i] = Reading.of(result.matches().get(i), result.head());
+        for (int i = 0; i < readings.length; i++)
+            readings[i] = Reading.of(result.matches().get(i), result.head());
         return new Readings(selections, readings);
     }
 

@@ -32,7 +32,8 @@ final class Replay {
 
         return store.read(new Read(then, Consistency.atLeast(earlier.last())), call.deadlineNanos)
                 .thenApply(result -> {
-                    List<StoredEvent> committed = result.matches().get(now.size()).events();
+                    List<StoredEvent> committed =
+                            result.matches().get(now.size()).events();
                     Verdict<R> verdict = new GroupDraft(Readings.of(now, result)).verdictOf(call.decision);
                     return verdict instanceof Verdict.Yes<R> yes && same(yes.events(), committed)
                             ? new Outcome.Accepted<>(

@@ -1,11 +1,11 @@
 package io.kestrel.client.flow;
 
-import java.util.function.LongSupplier;
 import io.kestrel.model.AppendResult.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Limits a client's calls and decisions in flight, so that the excess of an overload stays in the client, where waiting and

@@ -1,9 +1,9 @@
 package io.kestrel.client.flow;
 
-import java.util.concurrent.TimeUnit;
 import io.kestrel.model.AppendResult.Refused;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks that are under way, waiting or not, so that each is ended when its time is up. */
@@ -18,6 +18,7 @@ public final class Deadlines {
 
     /** Where the last look stopped short, and the earliest deadline that it had passed over. */
     private @Nullable Task resumeAt;
+
     private long earliestPassedNanos;
 
     public int size() {

@@ -8,6 +8,7 @@ final class Latency {
 
     /** The quickest answer is put down to distance and disks, and the rest to a queue. */
     private long quickestNanos = FURTHEST_NANOS;
+
     private long sumNanos;
     private int answers;
 

@@ -9,12 +9,19 @@ public abstract class Task {
     public final long deadlineNanos;
 
     // It is its own entry in the list of deadlines, so that keeping one allocates nothing.
-    @Nullable Deadlines list;
-    @Nullable Task older;
-    @Nullable Task newer;
+    @Nullable
+    Deadlines list;
+
+    @Nullable
+    Task older;
+
+    @Nullable
+    Task newer;
 
     /** Set while it has a place there. */
-    @Nullable ConcurrencyLimit limit;
+    @Nullable
+    ConcurrencyLimit limit;
+
     long queuedNanos;
 
     protected Task(long deadlineNanos) {

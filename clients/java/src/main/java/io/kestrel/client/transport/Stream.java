@@ -1,6 +1,5 @@
 package io.kestrel.client.transport;
 
-import java.util.Arrays;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +187,10 @@ public final class Stream {
             held.clear();
             fail(Status.INTERNAL);
             ending = new Ending(
-                    Status.INTERNAL.withDescription("a message could not be read").withCause(failure), new Metadata());
+                    Status.INTERNAL
+                            .withDescription("a message could not be read")
+                            .withCause(failure),
+                    new Metadata());
         } finally {
             delivering = false;
         }

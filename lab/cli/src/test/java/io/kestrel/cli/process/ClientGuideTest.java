@@ -2,7 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.model.Limit;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.decision.Decision;
@@ -14,6 +13,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.Collections;

@@ -11,7 +11,8 @@ class DemoTest extends RealProcessTest {
         CommandRun demo = CommandRun.of("demo", "--rate", "200", "--seconds", "4", "--json")
                 .succeeded();
 
-        assertThat(demo.err()).contains("Killing the leader", "has caught up");
+        assertThat(demo.err())
+                .contains("Killing the leader", "has caught up", "bo: declined, because rule 'one-holder-a-seat'");
         JsonNode result = demo.json();
         assertThat(result.path("audit").asText()).isEqualTo("ok");
         assertThat(result.path("events").asLong()).isPositive();

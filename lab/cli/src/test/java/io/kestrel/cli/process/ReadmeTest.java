@@ -2,13 +2,13 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.model.Limit;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import java.io.IOException;
 import java.util.Arrays;

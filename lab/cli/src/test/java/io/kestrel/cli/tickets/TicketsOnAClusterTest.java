@@ -2,7 +2,6 @@ package io.kestrel.cli.tickets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.model.Limit;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
@@ -14,14 +13,18 @@ import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Outcome.Accepted;
 import io.kestrel.client.decision.Outcome.Declined;
 import io.kestrel.client.decision.Verdict;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.tickets.Audit;
 import io.kestrel.tickets.Booking;
 import io.kestrel.tickets.BoxOffice;
@@ -142,6 +145,78 @@ class TicketsOnAClusterTest {
                         order,
                         new BoxOffice(SERVERS.get(2).async(), RULES).sell(order).join()))
                 .isEqualTo(first);
+    }
+
+    @Test
+    void aKeyThatCommittedAnotherOrderOrAnotherStepIsNoSuccess() {
+        BoxOffice office = new BoxOffice(client.async(), RULES);
+        Order adas = Order.of(fan(1), show, "A1").withKey(show);
+        Booking hold = booking(adas, office.hold(adas).join());
+
+        for (Order other : List.of(Order.of(fan(2), show, "B2").withKey(show), adas)) {
+            var reused = (Outcome.KeyReused<Refusal>) office.sell(other).join();
+            assertThat(reused.committed()).map(StoredEvent::event).isEqualTo(TicketEvents.held(adas));
+            assertThat(reused.committed()).map(StoredEvent::position).containsExactly(hold.at());
+        }
+        assertThat(client.count(TicketEvents.ofShow(show))).isEqualTo(1);
+    }
+
+    @Test
+    void anOrderThatWasTurnedDownCannotCommitLater() {
+        BoxOffice office = new BoxOffice(client.async(), RULES);
+        Order adas = Order.of(fan(1), show, "A1");
+        Order bos = Order.of(fan(2), show, "A1").withKey(show);
+        Booking hold = booking(adas, office.hold(adas).join());
+        assertThat(refusal(office.hold(bos).join())).isEqualTo(Refusal.SEAT_TAKEN);
+        office.release(hold).join();
+
+        Append delayedCopy = Append.of(TicketEvents.held(bos)).withKey(show);
+
+        assertThat(SERVERS.get(1).append(delayedCopy)).isInstanceOf(AppendResult.Declined.class);
+        assertThat(refusal(office.hold(bos).join())).isEqualTo(Refusal.ORDER_CLOSED);
+    }
+
+    @Test
+    void aFanAtTheLimitCanSwapATicket() {
+        Order six = Order.of(fan(1), show, "A1", "A2", "A3", "A4", "A5", "A6");
+        booking(six, new BoxOffice(client.async(), RULES).sell(six).join());
+        List<Event> swap = new ArrayList<>(TicketEvents.refunded(Order.of(fan(1), show, "A1")));
+        swap.addAll(TicketEvents.sold(Order.of(fan(1), show, "B1")));
+
+        assertThat(client.decide(Decision.<String>toAppend(swap).within(TicketEvents.ticketsOf(fan(1), RULES), "six")))
+                .isInstanceOf(Accepted.class);
+    }
+
+    @Test
+    void withTheRulesInTheStoreAHoldIsABareAppend() {
+        RULES.setIn(client.admin());
+        try (KestrelClient server =
+                KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build()) {
+            assertThat(server.admin().rules()).containsExactlyInAnyOrderElementsOf(RULES.forTheStore());
+            BoxOffice office = new BoxOffice(server.async(), RULES, Checks.RULES);
+
+            var crowd = IntStream.range(0, 2 * USES)
+                    .mapToObj(i -> office.hold(order(i)))
+                    .toList();
+            assertThat(crowd)
+                    .map(CompletableFuture::join)
+                    .filteredOn(Accepted.class::isInstance)
+                    .hasSize(USES);
+            assertThat(refusal(office.hold(order(-1)).join())).isEqualTo(Refusal.PROMO_USED_UP);
+
+            Order six = Order.of(fan(-1), show, "A1", "A2", "A3", "A4", "A5", "A6");
+            Booking hold = booking(six, office.hold(six).join());
+            assertThat(refusal(office.hold(Order.of(fan(-1), show, "B1")).join()))
+                    .isEqualTo(Refusal.FAN_LIMIT);
+            assertThat(refusal(office.hold(Order.of(fan(-2), show, "A1")).join()))
+                    .isEqualTo(Refusal.SEAT_TAKEN);
+            assertThat(office.release(hold).join()).isInstanceOf(Committed.class);
+            assertThat(office.hold(Order.of(fan(-2), show, "A1")).join()).isInstanceOf(Accepted.class);
+            assertThat(office.pay(hold).join()).as("no rule would stop it").isInstanceOf(Conflict.class);
+            assertThat(server.stats().reads()).isZero();
+        } finally {
+            RULES.forTheStore().forEach(rule -> client.admin().removeRule(rule.name()));
+        }
     }
 
     @ParameterizedTest

@@ -2,13 +2,19 @@ package io.kestrel.lab.cli.demo;
 
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.tickets.Order;
+import io.kestrel.tickets.TicketEvents;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -16,6 +22,7 @@ import java.util.function.Consumer;
 /** The demo's course of events, told as it happens. */
 final class Demo {
     private static final Duration CROWD_ARRIVES_WITHIN = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int BAR_WIDTH = 30;
 
     record Result(
@@ -59,15 +66,11 @@ final class Demo {
             Phase phase = sale.measure(() -> loseTheLeaderInARush(sale));
             selling = false;
             narrator.accept("The sale is over. Reading the whole log from every node ...");
-            List<String> violations = sale.stopAndAudit();
+            List<String> violations = new ArrayList<>(sale.stopAndAudit());
+            long events = cluster.leader().awaitReady().head().value();
+            if (!aRuleStopsACarelessClient()) violations.add("a hold with no checks took a seat that was taken");
             long crowdSales = phase.hotSales().count() - phase.hotSales().unanswered();
-            return new Result(
-                    plan,
-                    cluster.leader().awaitReady().head().value(),
-                    crowdSales,
-                    phase.unanswered(),
-                    phase.longestGapMs(),
-                    violations);
+            return new Result(plan, events, crowdSales, phase.unanswered(), phase.longestGapMs(), violations);
         }
     }
 
@@ -101,6 +104,32 @@ final class Demo {
         victim.awaitReady();
         narrator.accept(victim + " has caught up.");
         Pacer.sleep(act);
+    }
+
+    private boolean aRuleStopsACarelessClient() {
+        try (KestrelClient client =
+                KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build()) {
+            narrator.accept(
+                    "%nThose buyers checked before they bought. Now the three rules are set in the store itself,"
+                            .formatted());
+            narrator.accept("and two fans hold one seat with no read, condition or limit at all.");
+            plan.rules().setIn(client.admin());
+            return holdCarelessly(client, "ada") instanceof AppendResult.Committed
+                    && holdCarelessly(client, "bo") instanceof AppendResult.Declined;
+        }
+    }
+
+    private AppendResult holdCarelessly(KestrelClient client, String fan) {
+        AppendResult answer = client.append(Append.of(TicketEvents.held(Order.of(fan, "encore", "A1"))));
+        narrator.accept("  %s: %s"
+                .formatted(
+                        fan,
+                        switch (answer) {
+                            case AppendResult.Committed committed -> "committed at position " + committed.last();
+                            case AppendResult.Declined declined -> "declined, because " + declined.explanation();
+                            default -> answer;
+                        }));
+        return answer;
     }
 
     private void showProgress(Timeline timeline) {

@@ -15,7 +15,6 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.Encoded;
-import io.kestrel.protocol.direct.RequestCodec;
 import io.kestrel.protocol.direct.RequestsMessage;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -53,7 +52,7 @@ final class StreamServer implements BareServer {
 
     @Override
     public void read(Read read, Consumer<ReadResult> onResult, Consumer<AppendResult> onFailure) {
-        send(RequestCodec.read(read), false, reply -> {
+        send((out, id, millis) -> out.addRead(id, millis, read.selections(), read.consistency()), false, reply -> {
             if (reply != null && reply.hasRead()) onResult.accept(FromWire.readResult(reply.getRead()));
             else onFailure.accept(answerIn(reply));
         });
@@ -61,7 +60,7 @@ final class StreamServer implements BareServer {
 
     @Override
     public void append(Append append, Consumer<AppendResult> onAnswer) {
-        send(RequestCodec.append(append), true, reply -> onAnswer.accept(answerIn(reply)));
+        send((out, id, millis) -> out.addAppend(id, millis, append), true, reply -> onAnswer.accept(answerIn(reply)));
     }
 
     private static AppendResult answerIn(Wire.@Nullable Reply reply) {
@@ -71,7 +70,7 @@ final class StreamServer implements BareServer {
     }
 
     /** The reply is null if the connection broke. */
-    private void send(byte[] call, boolean toLeader, Consumer<Wire.@Nullable Reply> onReply) {
+    private void send(Request call, boolean toLeader, Consumer<Wire.@Nullable Reply> onReply) {
         for (int i = 0; i < links.size(); i++) {
             Link link = links.get((number + i) % links.size());
             if (link.address.equals(leader) == toLeader || i == links.size() - 1) {
@@ -84,6 +83,10 @@ final class StreamServer implements BareServer {
     @Override
     public void close() {
         List.copyOf(links).forEach(link -> link.channel.shutdownNow());
+    }
+
+    private interface Request {
+        void addTo(RequestsMessage message, long id, int timeoutMillis);
     }
 
     private final class Link extends ClientCall.Listener<Wire.Replies> {
@@ -107,9 +110,9 @@ final class StreamServer implements BareServer {
             stream.request(Integer.MAX_VALUE);
         }
 
-        void send(byte[] call, Consumer<Wire.@Nullable Reply> onReply) {
+        void send(Request call, Consumer<Wire.@Nullable Reply> onReply) {
             if (message.sizeBytes() == 0) loop.execute(this::flush);
-            message.add(++lastId, (int) TIMEOUT.toMillis(), call);
+            call.addTo(message, ++lastId, (int) TIMEOUT.toMillis());
             unanswered.put(lastId, onReply);
             if (message.sizeBytes() > MESSAGE_BYTES) flush();
         }

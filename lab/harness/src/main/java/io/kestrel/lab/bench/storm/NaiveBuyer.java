@@ -1,6 +1,5 @@
 package io.kestrel.lab.bench.storm;
 
-import io.kestrel.model.Limit;
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
@@ -8,6 +7,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
