@@ -1,7 +1,6 @@
 package io.kestrel.lab.check;
 
 import java.util.ArrayList;
-
 import java.util.List;
 
 /** Counts what a history holds, and fails a run that was too tame to prove anything. */
@@ -15,15 +14,17 @@ record Census(Verdict verdict) {
             "reads: ",
             "subscriptions: events delivered");
 
-    private static final List<String> MUST_OCCUR_WITH_LIMITS = List.of("answers: Declined", "rule changes: acknowledged");
+    private static final List<String> MUST_OCCUR_WITH_LIMITS =
+            List.of("answers: Declined", "rule changes: acknowledged");
 
-void count(Fact fact) {
+    void count(Fact fact) {
         switch (fact) {
             case Fact.Request request -> count(request);
             case Fact.Reading reading -> verdict.tally("reads: " + name(reading.reach()), 1);
             case Fact.Abandon abandon -> verdict.tally("abandon: " + name(abandon.answer()), 1);
-case Fact.RuleChange change -> verdict.tally("rule changes: " + (change.acknowledged() ? "acknowledged" : "Unknown"), 1);
-case Fact.LookUp _ -> verdict.tally("key look-ups", 1);
+            case Fact.RuleChange change ->
+                verdict.tally("rule changes: " + (change.acknowledged() ? "acknowledged" : "Unknown"), 1);
+            case Fact.LookUp _ -> verdict.tally("key look-ups", 1);
             case Fact.Unanswered _ -> verdict.tally("reads and look-ups that failed", 1);
             case Fact.Delivered delivered ->
                 verdict.tally(
@@ -35,9 +36,9 @@ case Fact.LookUp _ -> verdict.tally("key look-ups", 1);
     }
 
     void requireTeeth(Fact.Began run) {
-List<String> due = new ArrayList<>(MUST_OCCUR);
-if (run.withLimits()) due.addAll(MUST_OCCUR_WITH_LIMITS);
-for (String what : due) {
+        List<String> due = new ArrayList<>(MUST_OCCUR);
+        if (run.withLimits()) due.addAll(MUST_OCCUR_WITH_LIMITS);
+        for (String what : due) {
             verdict.require(Promise.THE_RUN_HAD_TEETH, verdict.tallied(what) > 0, () -> "the run saw no " + what);
         }
         if (!run.faultsKnown()) return;
@@ -52,7 +53,7 @@ for (String what : due) {
         verdict.tally(request.members().size() > 1 ? "appends: groups" : "appends: alone", 1);
         for (Fact.Attempt attempt : request.attempts()) {
             verdict.tally("attempts: " + attempt.call().route(), 1);
-if (attempt.neverSent()) verdict.tally("attempts with a key never sent before", 1);
+            if (attempt.neverSent()) verdict.tally("attempts with a key never sent before", 1);
             attempt.answers().forEach(answer -> verdict.tally("answers: " + name(answer), 1));
         }
     }
@@ -62,10 +63,11 @@ if (attempt.neverSent()) verdict.tally("attempts with a key never sent before", 
             case Answer.Committed committed -> committed.duplicate() ? "duplicate" : "Committed";
             case Answer.BrokenGuard _ -> "Conflict on a clause";
             case Answer.FailedMember _ -> "Conflict on a member";
-            case Answer.Declined(_, boolean duplicate) when duplicate -> "Declined again";
-case Answer.Declined(Answer.Ground ground, _) -> ground.rule() != null ? "Declined by a rule" : ground.limit() != null ? "Declined by a limit" : "closed";
-case Answer.RuleError _ -> "Declined in UmaDB's protocol";
-case Answer.Refused _ -> "Refused";
+            case Answer.Declined declined when declined.duplicate() -> "Declined again";
+            case Answer.Declined declined when declined.ground().rule() != null -> "Declined by a rule";
+            case Answer.Declined declined -> declined.ground().limit() != null ? "Declined by a limit" : "closed";
+            case Answer.RuleError _ -> "Declined in UmaDB's protocol";
+            case Answer.Refused _ -> "Refused";
             case Answer.Unknown _ -> "Unknown";
             case Answer.Invalid invalid -> "Invalid " + invalid.reason();
         };

@@ -48,7 +48,9 @@ import picocli.CommandLine.Option;
           kestrel bench onsale --connect 10.0.0.1:50051""")
 public final class BenchCommand {
     @Command(description = "The main job: 120,000 appends a second from 400 servers, while a hot show opens.")
-    int onsale( @Mixin BenchRunner runner, @Mixin RulesOption rules,
+    int onsale(
+            @Mixin BenchRunner runner,
+            @Mixin RulesOption rules,
             @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
             @Option(
                             names = "--data-bytes",
@@ -92,7 +94,9 @@ public final class BenchCommand {
     }
 
     @Command(description = "50,000 buyers at once on one promo code with 10,000 uses, as a limit.")
-    int storm( @Mixin BenchRunner runner, @Mixin RulesOption rules,
+    int storm(
+            @Mixin BenchRunner runner,
+            @Mixin RulesOption rules,
             @Option(
                             names = "--returns",
                             paramLabel = "N",
@@ -132,7 +136,9 @@ public final class BenchCommand {
     }
 
     @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")
-    int failover( @Mixin BenchRunner runner, @Mixin RulesOption rules,
+    int failover(
+            @Mixin BenchRunner runner,
+            @Mixin RulesOption rules,
             @Option(
                             names = "--faults",
                             split = ",",

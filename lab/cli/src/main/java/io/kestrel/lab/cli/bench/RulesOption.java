@@ -1,7 +1,6 @@
 package io.kestrel.lab.cli.bench;
 
 import io.kestrel.tickets.Checks;
-
 import picocli.CommandLine.Option;
 
 /** For the scenarios that can leave the ticket rules to the store. */

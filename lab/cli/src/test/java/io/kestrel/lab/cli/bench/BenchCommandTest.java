@@ -53,14 +53,15 @@ class BenchCommandTest {
     }
 
     @Test
-void theStoresRulesAloneKeepTheOnSaleRight() throws IOException {
-JsonNode result = bench("onsale --rules --no-floor --nodes 1 --scale 0.002 --warm-up 1 --seconds 4");
+    void theStoresRulesAloneKeepTheOnSaleRight() throws IOException {
+        JsonNode result = bench("onsale --rules --no-floor --nodes 1 --scale 0.002 --warm-up 1 --seconds 4");
 
-assertThat(result.get("checks").asText()).isEqualTo("rules");
-assertThat(result.get("hotSold").asInt()).isEqualTo(20);
-}
+        assertThat(result.get("checks").asText()).isEqualTo("rules");
+        assertThat(result.get("hotSold").asInt()).isEqualTo(20);
+    }
 
-@Test void spreadTriesTheRateItIsGiven() throws IOException {
+    @Test
+    void spreadTriesTheRateItIsGiven() throws IOException {
         JsonNode result = bench("spread --scale 0.002 --nodes 1 --rate 200 --warm-up 1 --seconds 1");
 
         assertThat(result.has("p99Ms") && result.has("peers")).isTrue();
