@@ -64,6 +64,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 ## Replication
 
 - [consensus-library](consensus-library.md): four libraries tried, and why SOFAJRaft
+- [histories](histories.md): accepting a loss, noticing forks, and ignoring other clusters
 - [rejoin-rules](rejoin-rules.md): coming back safely with an old or empty disk
 - [failover](failover.md): changing leader quickly, and only when needed
 - [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits

@@ -76,3 +76,11 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A `member replace` that had finished failed when repeated. `MembershipTest.aDeadVoterIsReplacedAndTheNewOneCounts`, on real processes
 - After a leader's clock had run ahead, events were stamped ahead with no warning. `UnfitLeaderTest.everyNodeWarnsOfTimestampsThatAreAheadOfItsClock`
 - Four safety checks could be taken out with no test failing: votes held for the stricter quorum, one grant a term, the barrier on disk before confirmation, and no fresh read before a new leader has committed. `SafetyChecksTest`
+- After `vouch --accept-loss`, the voter that was given up served and spread its own log under the same history id. `AcceptedLossTest`, `HistoryTest.aVoterThatWasGivenUpStopsAndKeepsItsLog`
+- Logs that differed at a committed index were taken to say nothing of each other if the terms differed too. `HealingTest.aVoterWhoseCommittedEntriesHaveAnotherTermGivesWay`
+- A follower acknowledged entries at indexes that it had applied, without storing or comparing them. `HistoryTest.aFollowerOnAnotherForkAcknowledgesNothingThatItDoesNotStore`
+- `verify` called a node sound on an agreement of any age. `HealingTest.verifyDoesNotRestOnAnEarlierAgreement`
+- A restore that was tried out on retired machines stopped every production node, with advice to empty its folder. `HistoryTest.anotherClusterOnRetiredMachinesStopsNobody`
+- A folder that was refused for its history had its `lock` file rewritten, and the test left that file out. `StartupRefusalTest.theDiskOfAnEarlierClusterOfTheSameNameIsRejectedUntouched`
+- With two voters, a hole in an uncommitted tail was never given up. `HealingTest.oneOfTwoVotersGivesUpDamageThatNeverCommitted`
+- A founder that had once voted alone, and lost its log and both checkpoints, elected itself on an empty log. `HistoryTest.aFounderThatOnceVotedAloneDoesNotElectItselfAfterLosingItsLog`
