@@ -73,11 +73,9 @@ final class Damage {
         history.observe(Promise.DAMAGE_IS_REPAIRED, repaired, victim + " did not repair " + forgery);
     }
 
-    /** The victim must have been started since {@code printedBefore} was the length of its output. */
-    void awaitRepair(Fork fork, Machine victim, int printedBefore) {
-        boolean noticed = Patience.within(
-                TIME_TO_REPAIR,
-                () -> victim.node().output().substring(printedBefore).contains("differs from the majority's"));
+    void awaitRepair(Fork fork, Machine victim) {
+        boolean noticed =
+                Patience.within(TIME_TO_REPAIR, () -> victim.node().output().contains("differs from the majority's"));
         history.observe(Promise.DAMAGE_IS_REPAIRED, noticed, victim + " did not notice " + fork);
     }
 

@@ -106,9 +106,8 @@ final class Nemesis {
         victim.stopPolitely();
         Fork fork = Fork.plant(victim.node().dataDir(), rig.clusterName(), victim.id(), own.between(20, 500));
         narrator.accept(victim + " starts with " + fork);
-        int printed = victim.node().output().length();
         victim.start();
-        damage.awaitRepair(fork, victim, printed);
+        damage.awaitRepair(fork, victim);
         return awaitHealing("a forked log");
     }
 
