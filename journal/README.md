@@ -77,7 +77,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [client](client.md): failing over without a storm
 - [client-cost](client-cost.md): what a call costs the client, and its own gRPC transport
 - [umadb-layer](umadb-layer.md): serving UmaDB's clients, which send no key
-- [security](security.md): where tokens live, and revoking them on open streams
+- [security](security.md): where tokens live, revoking them on open streams, web pages, private files and the audit log
 - [monitoring](monitoring.md): metrics and a console that fit a small node
 
 ## Evidence

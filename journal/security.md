@@ -48,3 +48,31 @@ limits: the node still served afterwards. It stays, and `LobbyTest` and `HeadMet
 
 The first version took the token as a Basic password too, so that a browser would ask for it. But a browser then adds it to
 requests that other pages cause. The console asks for the token itself, and only Bearer is accepted.
+
+## Tokens without TLS
+
+With `--tokens` and no `--tls`, a read replica with no token read the whole log through the peer port, and appended.
+
+| Option | |
+|---|---|
+| Peers show a token | A second way for nodes to prove themselves, and an admin's secret on every node, sent in the clear |
+| Allow it with `--insecure` | The operator would still believe that the tokens mean something |
+| **Refuse to start** | Chosen. `kestrel certs` makes both at once, so it costs nothing. |
+
+## Web pages
+
+A node on loopback took any `Host` and `Origin`. It already refused `Sec-Fetch-Site: cross-site`, which we had thought enough. It is not:
+another port of `localhost` is the same *site*, and after DNS rebinding the page and the node are even the same origin.
+
+Requiring a JSON content type would stop the first but not the second, and break every `curl -d`. So `Origin` must match `Host`, and `Host` must be a name that
+no stranger controls. A node with tokens skips the second check, since a page has no token to send, and so needs no list of its load balancer's names.
+
+## Private files
+
+Giving each file mode 600 would miss those that RocksDB writes, and Java cannot set the umask. So the folder is closed instead. A folder that holds others'
+files is only warned about: `--data /tmp`, run as root, must not lock everybody out of `/tmp`.
+
+## The audit log
+
+Logging in each admin handler would miss the next one to be written. The line comes from the permit instead, for every call that needs `admin`, and a method
+that nobody has classified needs `admin`. Denials are rate-limited for each token apart, or a flood of strangers could hide what one holder tries.

@@ -23,3 +23,11 @@ A second kind of record in the log would touch the sequencer, the log and the in
 rides on the events instead, and a clause on its tag keeps it growing. An append with no events needs a marker event,
 which the layer hides from reads, from `Head` and from match-all conditions. The price is a gap in the positions that
 those clients see, and a fresh read before each tracked append.
+
+## Declined
+
+UmaDB's clients and Axon answer a failed condition by reading again and retrying. They cannot see a rule, so they would retry for ever. Declined is therefore
+`INVALID_ARGUMENT` in UmaDB's protocol, and a non-transient exception in Axon.
+
+UmaDB's protocol has no key, so one is derived from the request, and Declined closes it. An identical request then stays declined when there is room again.
+The other choice was to let it pass, but the node cannot tell it from a delayed copy, whose sender was told no.

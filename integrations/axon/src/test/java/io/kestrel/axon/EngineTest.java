@@ -8,6 +8,7 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
+import org.axonframework.common.AxonNonTransientException;
 import org.axonframework.conversion.json.JacksonConverter;
 import org.axonframework.eventsourcing.configuration.EventSourcingConfigurer;
 import org.axonframework.eventsourcing.eventstore.AppendCondition;
@@ -178,6 +180,20 @@ class EngineTest {
                             FluxUtils.of(others.engine().stream(resumed, null)).take(1)))
                     .hasMessageContaining("After a restore");
         }
+    }
+
+    @Test
+    void aRuleOfTheStoreFailsTheCommitByNameAndIsNoConflict() {
+        nodes.client().admin().setRule(Rule.onTag("one-holder", "seat:" + seat.value(), 1, "Held"));
+        append(AppendCondition.none(), List.of(event("Held", seat)));
+
+        assertThatThrownBy(() -> append(AppendCondition.none(), List.of(event("Held", seat))))
+                .cause()
+                .isInstanceOf(AppendDeclinedException.class)
+                .isInstanceOf(AxonNonTransientException.class)
+                .isNotInstanceOf(AppendEventsTransactionRejectedException.class)
+                .hasMessageContaining("one-holder");
+        assertThat(typesOf(ofSeat)).containsExactly("Held");
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -27,6 +28,16 @@ class WithKestrelTest {
     void aSeatIsSoldOnce(KestrelClient kestrel) {
         assertThat(kestrel.append(sale())).isInstanceOf(AppendResult.Committed.class);
         assertThat(kestrel.append(sale())).isInstanceOf(AppendResult.Conflict.class);
+    }
+
+    @RepeatedTest(2)
+    void aRuleHoldsInTheTestThatSetsIt(KestrelClient kestrel) {
+        assertThat(kestrel.admin().rules()).isEmpty();
+        kestrel.admin().setRule(Rule.onPrefix("one-a-seat", "seat:", 1, "SeatSold"));
+
+        Event sold = Event.of("SeatSold", "seat:A1");
+        assertThat(kestrel.append(Append.of(sold))).isInstanceOf(AppendResult.Committed.class);
+        assertThat(kestrel.append(Append.of(sold))).isInstanceOf(AppendResult.Declined.class);
     }
 
     @Test

@@ -5,23 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** The append in docs/api.md gets the answer that is printed below it. */
+/** Each request in docs/api.md gets the answer that is printed below it. */
 class ApiGuideTest extends RealProcessTest {
-    private static final Pattern EXAMPLE = Pattern.compile("curl localhost:50052(\\S+) -d '([^']+)'\\s+(\\S+)");
+    private static final Pattern EXAMPLE =
+            Pattern.compile("curl (?:-X (\\w+) )?localhost:50052(\\S+) -d '([^']+)'\\s+(\\S+)");
 
     @Test
-    void theAppendIsAnsweredAsShown() throws IOException {
-        Matcher example = EXAMPLE.matcher(Files.readString(Path.of("../../docs/api.md")));
-        assertThat(example.find()).isTrue();
+    void theRequestsAreAnsweredAsShown() throws IOException {
+        List<MatchResult> examples = EXAMPLE.matcher(Files.readString(Path.of("../../docs/api.md")))
+                .results()
+                .toList();
+        assertThat(examples).hasSizeGreaterThan(3);
         start(1);
 
-        String answer =
-                cluster.leader().http().post(example.group(1), example.group(2)).body();
-
-        assertThat(answer).isEqualToIgnoringWhitespace(example.group(3));
+        for (MatchResult example : examples) {
+            String method = Objects.requireNonNullElse(example.group(1), "POST");
+            String answer = cluster.leader()
+                    .http()
+                    .send(method, example.group(2), example.group(3))
+                    .body();
+            assertThat(answer).as(example.group()).isEqualToIgnoringWhitespace(example.group(4));
+        }
     }
 }

@@ -48,6 +48,15 @@ final class Buyers implements AutoCloseable {
 
     /** Every buyer has a final answer, each answer is true, and the log holds the sales and nothing else. */
     void checkAgainst(List<StoredEvent> log) {
+        checkAgainst(log, Map.of());
+    }
+
+    /** @param others every event that the test itself was told had committed, which the log must hold as well */
+    void checkAgainst(List<StoredEvent> log, Map<Position, Event> others) {
+        others.forEach((position, event) -> assertThat(eventAt(log, position)).isEqualTo(event));
+        List<StoredEvent> rest = log.stream()
+                .filter(stored -> !others.containsKey(stored.position()))
+                .toList();
         buyers.forEach(CompletableFuture::join);
         answers.forEach((append, answer) -> {
             Event wanted = append.events().getFirst();
@@ -68,15 +77,15 @@ final class Buyers implements AutoCloseable {
                 default -> throw new AssertionError(wanted + " got no final answer: " + answer);
             }
         });
-        assertThat(log.size())
+        assertThat(rest.size())
                 .as("events in the log, against acknowledged sales")
                 .isEqualTo(sales.get());
-        assertThat(log.stream().map(stored -> seat(stored.event())).distinct().count())
+        assertThat(rest.stream().map(stored -> seat(stored.event())).distinct().count())
                 .as("different seats")
-                .isEqualTo(log.size());
+                .isEqualTo(rest.size());
         assertThat(answers.size())
                 .as("answers, of which some must be conflicts")
-                .isGreaterThan(log.size());
+                .isGreaterThan(rest.size());
     }
 
     /** Lets the purchases under way finish. */

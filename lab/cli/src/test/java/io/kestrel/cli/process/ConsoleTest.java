@@ -8,8 +8,11 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,31 @@ class ConsoleTest extends SecureProcessTest {
 
         serving.kill();
         browser.awaitText("#health", "this node does not answer");
+    }
+
+    @Test
+    void eachRuleShowsItsRefusalsAndItsFullestTags() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(3);
+        KestrelClient client = client();
+        client.admin()
+                .setRule(Rule.onPrefix("six-a-fan", "fan:", 6, "SeatHeld", "SeatSold")
+                        .less("SeatReleased", "SeatRefunded"));
+        client.admin().setRule(Rule.onTag("early-birds", "code:EARLY", 10_000, "SeatSold"));
+        client.admin().setRule(Rule.onTag("unused", "code:LATE", 500, "SeatSold"));
+        browser.open("http://" + cluster.followers().getFirst().spec().http());
+        browser.awaitText("#rules tr", "(?s)unused.*code:LATE.*500");
+
+        var fans = new AtomicInteger();
+        Pattern refusing = Pattern.compile("(?s)six-a-fan.*fan:\\*.*\\t6\\t[1-9][0-9.,]*\\t[1-9].*fan:tout.*6");
+        await("the refusals and the full tag to show", () -> {
+            client.append(Append.of(Event.of("SeatSold", "fan:tout")));
+            client.append(Append.of(Event.of("SeatSold", "fan:" + fans.incrementAndGet() / 4, "code:EARLY")));
+            return browser.texts("#rules tr").stream().anyMatch(refusing.asPredicate());
+        });
+        browser.awaitText("#rules tr", "(?s)early-birds.*code:EARLY.*10,000.*code:EARLY");
+        browser.saveScreenshot("console-rules");
+        assertThat(browser.errors()).isEmpty();
     }
 
     @Test

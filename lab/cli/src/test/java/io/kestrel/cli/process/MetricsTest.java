@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.model.Append;
+import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -45,7 +46,15 @@ class MetricsTest extends RealProcessTest {
         for (LocalNode other : cluster.allBut(follower))
             assertThat(appends(scrape(other), "conflict")).isZero();
 
-        List<String> served = scrape(follower).keySet().stream()
+        client().admin().setRule(Rule.onPrefix("sold-out", "seat:", 0, "SeatSold"));
+        at(follower).settle(sale("A2", "ada"));
+        await("the Declined to be counted", () -> appends(scrape(follower), "declined") == 1);
+        assertThat(scrape(cluster.leader()))
+                .containsEntry("kestrel_rules", 1.0)
+                .containsKey("kestrel_rule_declines_total{rule=\"sold-out\"}");
+
+        List<String> served = Stream.of(follower, cluster.leader())
+                .flatMap(node -> scrape(node).keySet().stream())
                 .map(sample -> sample.replaceFirst("\\{.*", ""))
                 .toList();
         for (String file : List.of("../../deploy/alerts.yml", "../../docs/monitoring.md")) {
