@@ -274,11 +274,17 @@ class ExchangeTest extends GatewayTest {
 
         zipped.send(append(1, Append.of(Event.of("Held").withData("x".repeat(Limits.DATA_BYTES)))));
         await("the charge", () -> gateway.bytesInFlight() > 3 * Limits.DATA_BYTES);
-        for (int id = 2; id < 20; id++) zipped.send(append(id, Append.of(SOLD.withData("x".repeat(id % 2 * 60_000)))));
+        // Each is Invalid at once, so the replies come in the order in which the requests were taken.
+        for (int id = 2; id < 20; id++)
+            zipped.send(append(id, Append.of(Event.of("").withData("x".repeat(id % 2 * 60_000)))));
         zipped.finish();
 
-        assertThat(zipped.replies(18))
-                .allMatch(reply -> reply.getAppend().getCommitted().getFirst() == reply.getId() - 1);
+        List<Wire.Reply> replies = new ArrayList<>();
+        while (replies.size() < 18) replies.addAll(zipped.next().getRepliesList());
+        assertThat(replies)
+                .allMatch(Wire.Reply::hasInvalid)
+                .extracting(Wire.Reply::getId)
+                .isSorted();
         store.release.complete(null);
         assertThat(zipped.replies(1).getFirst().getAppend().hasCommitted()).isTrue();
         assertThat(zipped.closed.join().isOk()).isTrue();

@@ -75,6 +75,14 @@ class GrpcCallsTest extends GatewayTest {
     }
 
     @Test
+    void noMethodOfOursIgnoresAFieldThatItDoesNotKnow() {
+        byte[] field99 = {(byte) 0x98, 0x06, 0x01};
+        for (MethodDescriptor<?, ?> method : AdminGrpc.getServiceDescriptor().getMethods())
+            assertThatThrownBy(() -> raw(method, field99)).hasMessageContainingAll("INVALID_ARGUMENT", "#99");
+        assertThat(store.adminSteps).isEmpty();
+    }
+
+    @Test
     void failuresCarryTheirReasonInTheTrailers() {
         var pin = new Metadata();
         pin.put(CallErrors.HISTORY, UUID.randomUUID().toString());

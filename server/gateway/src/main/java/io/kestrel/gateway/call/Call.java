@@ -64,6 +64,7 @@ public final class Call {
     private final AtomicBoolean admitted = new AtomicBoolean();
     private volatile @Nullable Thread thread;
     private volatile boolean cutOff;
+    private volatile boolean awaitingRoom;
 
     /** Takes each page of a long read, of which any may be empty. Only the last can be {@code truncated}, by the limit of the selection. */
     public interface PageSink {
@@ -117,7 +118,7 @@ public final class Call {
 
     /** The connection can take more. */
     public void wake() {
-        LockSupport.unpark(thread);
+        if (awaitingRoom) LockSupport.unpark(thread);
     }
 
     /** The answer has been written, or the client has gone. */
@@ -125,7 +126,7 @@ public final class Call {
         if (!ended.complete(null)) return;
         dismiss();
         caller.charge().release();
-        wake();
+        LockSupport.unpark(thread);
     }
 
     public boolean hasEnded() {
@@ -291,10 +292,12 @@ public final class Call {
     }
 
     public void awaitWritable() {
+        awaitingRoom = true;
         while (!writable.getAsBoolean()) {
             requireOpen();
             LockSupport.park(this);
         }
+        awaitingRoom = false;
         requireOpen();
     }
 

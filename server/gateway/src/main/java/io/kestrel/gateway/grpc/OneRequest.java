@@ -11,6 +11,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.direct.Encoded;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.time.Duration;
@@ -145,7 +146,10 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     }
 
     private Q parse(byte[] bytes) {
-        return RequestParser.parse(handler.prototype(), bytes, 0, bytes.length, charge);
+        Q request = RequestParser.parse(handler.prototype(), bytes, 0, bytes.length, charge);
+        // Other protocols' clients may be newer than our copy of their .proto files.
+        if (handler.method().getFullMethodName().startsWith("kestrel.")) FromWire.requireKnownFields(request);
+        return request;
     }
 
     private void fail(RuntimeException failure) {
