@@ -31,6 +31,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 | `log` | Catalog → SegmentCatalog, LossNote → DataLossMarker, Patch → HolePatch, Recovery → RecoveryResult, Redo → RedoRecord, Room → DiskReserve, SealWalk → SegmentDigestResolver, Seals → SegmentDigests, Sidecar → OffsetIndexFile, TailFile → ActiveSegmentFile, Trails → SequentialReadDetector |
 | `log.backup` | Manifest → BackupManifest |
 | `node` | Assembly → NodeRuntime, Heap → HeapLimits, Presence → PingResponse, Restoration → BackupRestorer, Room → DiskFullRetry |
+| `node.commit` | Doorman → FollowerPrecheck, Beaten → ConflictedAppend |
 | `node.heal` | ChainWatch → ChainVerifier, Mender → LogRepairer, Remedy → Resync, ScrubPace → ScrubRate, Testimony → ChainReport, Throttle → ReadThrottle, Verdict → ChainVerdict, Voters → RepairPeers, Witness → RepairService |
 | `node.read` | Export → LogExport, FreshHeads → ReadIndex, LongWalk → BackgroundScan |
 | `node.state` | BatchesAhead → BatchPrefetcher |

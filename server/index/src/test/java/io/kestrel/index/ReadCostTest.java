@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.log.batch.ChainHead;
@@ -148,7 +149,7 @@ class ReadCostTest {
     void aNewKeyReadsNoFileDespiteKeysFromTheFuture() {
         for (long millis = NOW + 1; millis < NOW + 1000; millis++) {
             String key = RandomTraffic.timedKey(millis, 2);
-            assertThat(view.keyMayBeOnDisk(key)).isFalse();
+            assertThat(view.withoutFileReads().lookUp(key)).isNull();
             assertThat(view.lookUp(key)).isNull();
         }
         assertThat(index.fileReads()).isZero();
@@ -198,7 +199,11 @@ class ReadCostTest {
                 recent.count(traffic.query(), recent.memoryStart(), ALL);
                 recent.find(traffic.query(), recent.memoryStart(), ALL, n % 2 == 0, 1000);
                 String key = traffic.newKey();
-                if (!recent.keyMayBeOnDisk(key)) recent.lookUp(key);
+                try {
+                    recent.withoutFileReads().lookUp(key);
+                } catch (OutOfTimeException itWouldReadAFile) {
+                    // It has said so instead.
+                }
             }
 
             assertThat(live.fileReads()).isEqualTo(readsBefore);

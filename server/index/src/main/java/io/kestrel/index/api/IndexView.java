@@ -42,7 +42,4 @@ public interface IndexView {
 
     /** Questions with {@code after} at or beyond this read no file. It moves on with time, so it is a hint for speed. */
     long memoryStart();
-
-    /** If false, {@link #lookUp} reads no file. True says nothing about whether the key exists. */
-    boolean keyMayBeOnDisk(String key);
 }

@@ -63,7 +63,7 @@ public record LayeredView(
         KeyState state = null;
         for (int i = layers.memtables().size() - 1; i >= 0 && state == null; i--)
             state = layers.memtables().get(i).lookUp(name);
-        if (state == null && mayBeOnDisk(name, layers)) state = files.lookUp(name);
+        if (state == null && layers.keyHorizon().mayHold(name)) state = files.lookUp(name);
         return state instanceof KeyRange range && range.last() > head() ? null : state;
     }
 
@@ -76,14 +76,5 @@ public record LayeredView(
     public long memoryStart() {
         long start = memory.layers().memoryStart();
         return start == originPosition ? 0 : start;
-    }
-
-    @Override
-    public boolean keyMayBeOnDisk(String key) {
-        return mayBeOnDisk(Name.key(key), memory.layers());
-    }
-
-    private static boolean mayBeOnDisk(Name key, Layers layers) {
-        return layers.keyHorizon().mayHold(key);
     }
 }

@@ -38,7 +38,7 @@ public final class Appends implements AutoCloseable {
     private final CommitLoop commitLoop;
     private final Resolver resolver;
     private final SlowLane slowLane;
-    private final Doorman doorman;
+    private final FollowerPrecheck precheck;
 
     public Appends(
             CommitTuning tuning,
@@ -72,19 +72,20 @@ public final class Appends implements AutoCloseable {
 
         this.slowLane = new SlowLane(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines(), memory.newGroup(true));
-        this.doorman = new Doorman(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
+        this.precheck =
+                new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
         forwarder.serve(PeerServices.RELAYED_APPEND, pending -> accept(pending, forwarder::forward));
         forwarder.serve(PeerServices.APPEND, pending -> accept(pending, _ -> pending.giveUp(Unavailable.noLeader())));
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
-        return accept(new PendingAppend(group, caller), doorman::screen);
+        return accept(new PendingAppend(group, caller), precheck::screen);
     }
 
     /** Gives the position after which the change holds. */
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return accept(new PendingAppend(change, caller), doorman::screen)
+        return accept(new PendingAppend(change, caller), precheck::screen)
                 .thenApply(answers -> switch (answers.getFirst()) {
                     case AppendResult.Declined keyClosed -> keyClosed.position();
                     case AppendResult.Refused refused ->

@@ -26,7 +26,6 @@ final class Resolver {
     /** Larger appends go to the pool, so that they cannot hold up an event loop. */
     private static final int MOST_INLINE_BYTES = 16 << 10;
 
-    private static final long MOST_INLINE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long BACKLOG_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private final IndexedLog indexed;
@@ -79,8 +78,7 @@ final class Resolver {
 
     /** @throws OutOfTimeException if it would hold up the event loop, as a file or a walk over much of the index's memory does */
     static Findings briefly(IndexView view, Function<History, Findings> advance) {
-        return TimeLimit.until(
-                System.nanoTime() + MOST_INLINE_NANOS, () -> advance.apply(new IndexHistory(view.withoutFileReads())));
+        return TimeLimit.briefly(() -> advance.apply(new IndexHistory(view.withoutFileReads())));
     }
 
     private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {

@@ -50,7 +50,7 @@ final class TurnKeeper implements AutoCloseable {
     private final FairPool pool;
     private final Failures failures;
     private final Queue<Runnable> inbox = new MpscUnboundedArrayQueue<>(1024);
-    private final Turns<Beaten> turns;
+    private final Turns<ConflictedAppend> turns;
     private final ConflictRates rates = new ConflictRates(System.nanoTime());
     private final Consumer<Set<Integer>> announceQueued;
     private final Loop loop;
@@ -93,13 +93,13 @@ final class TurnKeeper implements AutoCloseable {
     }
 
     void answer(PendingAppend pending, List<AppendResult> answers) {
-        Beaten beaten = Beaten.among(pending, answers);
-        if (beaten == null) {
+        ConflictedAppend conflicted = ConflictedAppend.among(pending, answers);
+        if (conflicted == null) {
             pending.complete(answers);
             return;
         }
         pending.settle(answers);
-        whenIndexed(beaten.broken().position().value(), pending, () -> queue(beaten, System.nanoTime()));
+        whenIndexed(conflicted.broken().position().value(), pending, () -> queue(conflicted, System.nanoTime()));
     }
 
     static int idOf(Contest contest) {
@@ -169,32 +169,32 @@ final class TurnKeeper implements AutoCloseable {
         turns.onJudged(attempt, won, System.nanoTime());
     }
 
-    private void queue(Beaten beaten, long nowNanos) {
-        Loss loss = recentLoss(beaten);
+    private void queue(ConflictedAppend conflicted, long nowNanos) {
+        Loss loss = recentLoss(conflicted);
         if (loss != null) {
             synchronized (rates) {
                 rates.record(loss.contest(), nowNanos);
             }
         }
-        if (loss == null || !beaten.takesTurns()) {
-            send(beaten);
+        if (loss == null || !conflicted.takesTurns()) {
+            send(conflicted);
             return;
         }
-        PendingAppend pending = beaten.pending();
+        PendingAppend pending = conflicted.pending();
         long marginNanos = Math.min(MOST_MARGIN_NANOS, (pending.giveUpNanos() - nowNanos) / 8);
-        turns.onLoss(loss, attempts.remove(pending), pending.giveUpNanos() - marginNanos, beaten, nowNanos);
+        turns.onLoss(loss, attempts.remove(pending), pending.giveUpNanos() - marginNanos, conflicted, nowNanos);
     }
 
     /** Null for a loss to an old event, which no crowd is racing for, and for one too costly to look into here. */
-    private @Nullable Loss recentLoss(Beaten beaten) {
+    private @Nullable Loss recentLoss(ConflictedAppend conflicted) {
         IndexView view = indexed.current();
-        long position = beaten.broken().position().value();
+        long position = conflicted.broken().position().value();
         if (view == null
                 || position <= view.memoryStart()
                 || position > view.head()
-                || beaten.pending().isAnswered()) return null;
+                || conflicted.pending().isAnswered()) return null;
         try {
-            return beaten.loss(view);
+            return conflicted.loss(view);
         } catch (RuntimeException failure) {
             failures.explain(failure);
             return null;
@@ -211,21 +211,21 @@ final class TurnKeeper implements AutoCloseable {
     }
 
     /** The answer must show the latest win, or the turn that it gives would be lost to that. */
-    private void release(Beaten held) {
+    private void release(ConflictedAppend held) {
         whenIndexed(
                 lastWin,
                 held.pending(),
                 () -> send(recentLoss(held) instanceof Loss loss ? held.brokenAt(loss.lostTo()) : held));
     }
 
-    private void send(Beaten beaten) {
-        PendingAppend pending = beaten.pending();
-        if (!beaten.wantsMissed() || pending.isAnswered()) {
-            pending.complete(beaten.answers());
+    private void send(ConflictedAppend conflicted) {
+        PendingAppend pending = conflicted.pending();
+        if (!conflicted.wantsMissed() || pending.isAnswered()) {
+            pending.complete(conflicted.answers());
             return;
         }
-        pool.submit(pending.caller, () -> beaten.answersWithMissed(indexed.view(), applied))
-                .whenComplete((answers, failure) -> pending.complete(failure == null ? answers : beaten.answers()));
+        pool.submit(pending.caller, () -> conflicted.answersWithMissed(indexed.view(), applied))
+                .whenComplete((answers, failure) -> pending.complete(failure == null ? answers : conflicted.answers()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.kestrel.node.read;
 
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Matches;
@@ -20,12 +21,25 @@ public final class PageReader {
 
     private static final int DENSE_SPAN = 64;
 
+    private static final int SMALL_ANSWER_BYTES = 16 << 10;
+
     private final IndexView view;
     private final AppliedLog applied;
+    private final boolean memoryOnly;
     private long bytesLeft;
     private @Nullable Batch batch;
 
     public PageReader(IndexView view, AppliedLog applied, long budgetBytes) {
+        this(view, applied, budgetBytes, false);
+    }
+
+    /** Where another would read a file, or have a large answer, this one throws {@link OutOfTimeException}. */
+    static PageReader fromMemory(IndexView view, AppliedLog applied) {
+        return new PageReader(view.withoutFileReads(), applied, SMALL_ANSWER_BYTES, true);
+    }
+
+    private PageReader(IndexView view, AppliedLog applied, long budgetBytes, boolean memoryOnly) {
+        this.memoryOnly = memoryOnly;
         this.view = view;
         this.applied = applied;
         this.bytesLeft = budgetBytes;
@@ -68,9 +82,11 @@ public final class PageReader {
         for (; done < wanted && bytesLeft > 0; done++) {
             int before = events.sizeBytes();
             if (batchFor(positions, done) instanceof Batch whole) events.add(whole, positions[done]);
+            else if (memoryOnly) throw new OutOfTimeException();
             else applied.addStoredEvent(events, positions[done]);
             bytesLeft -= FRAMING_BYTES + events.sizeBytes() - before;
         }
+        if (memoryOnly && bytesLeft <= 0) throw new OutOfTimeException();
         return done;
     }
 
@@ -78,7 +94,8 @@ public final class PageReader {
     private @Nullable Batch batchFor(long[] positions, int i) {
         long position = positions[i];
         if (batch == null || position < batch.firstPosition() || position > batch.lastPosition()) {
-            boolean dense = i + DENSE_MATCHES < positions.length
+            boolean dense = !memoryOnly
+                    && i + DENSE_MATCHES < positions.length
                     && Math.abs(positions[i + DENSE_MATCHES] - position) <= DENSE_SPAN;
             batch = dense ? applied.batchAt(position) : applied.recentBatchAt(position);
         }

@@ -1,11 +1,16 @@
 package io.kestrel.node.read;
 
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Rule;
@@ -20,15 +25,17 @@ import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Readiness;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a view of the index that reaches far enough, and answers from it. */
 public final class Reads {
     /** An answer in one piece stays well within a message. It is held several times over, which a small heap cannot afford. */
     private static final int ANSWER_BYTES = Runtime.getRuntime().maxMemory() < 128 << 20 ? 256 << 10 : 3 << 20;
+
+    private static final int MOST_POINT_SELECTIONS = 16;
 
     private final Readiness readiness;
     private final AppliedLog applied;
@@ -53,12 +60,44 @@ public final class Reads {
     }
 
     public CompletableFuture<ReadResult> read(Read read, Caller caller) {
-        return inPool(read.consistency(), caller, view -> {
-            PageReader reader = new PageReader(view, applied, ANSWER_BYTES);
-            List<Matches> matches = new ArrayList<>(read.selections().size());
-            for (Selection selection : read.selections()) matches.add(reader.select(selection));
-            return new ReadResult(Position.of(view.head()), matches);
-        });
+        if (isPointRead(read) && fromMemory(read) instanceof ReadResult result)
+            return CompletableFuture.completedFuture(result);
+        return inPool(
+                read.consistency(), caller, view -> answer(read, view, new PageReader(view, applied, ANSWER_BYTES)));
+    }
+
+    /** The shape of a decision's read: the counts or latest events of a few tags. Handing it to another thread costs more than it does. */
+    private static boolean isPointRead(Read read) {
+        if (read.selections().size() > MOST_POINT_SELECTIONS) return false;
+        for (int i = 0; i < read.selections().size(); i++) {
+            Selection selection = read.selections().get(i);
+            List<Query.Item> items = selection.query().items();
+            if (items.size() != 1
+                    || items.getFirst().tags().size() > 1
+                    || items.getFirst().types().size() > MOST_POINT_SELECTIONS) return false;
+            if (selection.mode() != Selection.Mode.COUNT && selection.limit() > 1) return false;
+        }
+        return true;
+    }
+
+    /** Null if it would have to wait: for a head, for a file, or for a long walk. Failures too are left to the usual way. */
+    private @Nullable ReadResult fromMemory(Read read) {
+        if (!(read.consistency() instanceof Consistency.AtLeast(Position least))
+                || !readiness.isReady()
+                || !(indexed.current() instanceof IndexView view)
+                || view.head() < least.value()) return null;
+        try {
+            return TimeLimit.briefly(() -> answer(read, view, PageReader.fromMemory(view, applied)));
+        } catch (OutOfTimeException | DamagedIndexException | IndexClosedException _) {
+            return null;
+        }
+    }
+
+    private static ReadResult answer(Read read, IndexView view, PageReader reader) {
+        Matches[] matches = new Matches[read.selections().size()];
+        for (int i = 0; i < matches.length; i++)
+            matches[i] = reader.select(read.selections().get(i));
+        return new ReadResult(Position.of(view.head()), List.of(matches));
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {

@@ -37,6 +37,7 @@ public final class AppliedLog {
     private final ArrayDeque<Batch> durable = new ArrayDeque<>();
     private long bytesHeld;
     private ChainHead durableHead;
+    private volatile long forgottenThrough;
     private volatile boolean waitingForDisk;
     private volatile ChainHead head;
 
@@ -98,6 +99,7 @@ public final class AppliedLog {
     /** Null if the batch that holds this applied position is no longer in memory. The disk has it then. */
     public @Nullable Batch recentBatchAt(long position) {
         check(position <= head.position(), "position %d is beyond the applied head %d", position, head.position());
+        if (position <= forgottenThrough) return null;
         Map.Entry<Long, Batch> floor = byFirstPosition.floorEntry(position);
         return floor == null || floor.getValue().lastPosition() < position ? null : floor.getValue();
     }
@@ -129,6 +131,7 @@ public final class AppliedLog {
         while (bytesHeld > memoryBytes && durable.pollFirst() instanceof Batch oldest) {
             if (oldest.eventCount() > 0) byFirstPosition.remove(oldest.firstPosition());
             byPreviousHash.remove(oldest.previousHash());
+            forgottenThrough = oldest.lastPosition();
             bytesHeld -= BATCH_OVERHEAD_BYTES + oldest.bytes().length;
         }
         waitingForDisk = bytesHeld > 4 * memoryBytes;

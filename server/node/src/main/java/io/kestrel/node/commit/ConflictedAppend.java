@@ -23,15 +23,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A group with final answers, in which {@code member} has a broken clause. At most one member ever has. */
-record Beaten(PendingAppend pending, List<AppendResult> answers, int member, BrokenClause broken) {
+record ConflictedAppend(PendingAppend pending, List<AppendResult> answers, int member, BrokenClause broken) {
     private static final int MOST_MISSED_EVENTS = 256;
     private static final int MOST_MISSED_BYTES = 1 << 20;
     private static final long MOST_LOSS_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-    static @Nullable Beaten among(PendingAppend pending, List<AppendResult> answers) {
+    static @Nullable ConflictedAppend among(PendingAppend pending, List<AppendResult> answers) {
         for (int member = 0; member < answers.size(); member++) {
             if (answers.get(member) instanceof Conflict conflict && conflict.cause() instanceof BrokenClause broken) {
-                return new Beaten(pending, answers, member, broken);
+                return new ConflictedAppend(pending, answers, member, broken);
             }
         }
         return null;
@@ -61,10 +61,10 @@ record Beaten(PendingAppend pending, List<AppendResult> answers, int member, Bro
     }
 
     /** Names a newer event that breaks the clause too. A client that reads at least that far does not lose to it again. */
-    Beaten brokenAt(long position) {
+    ConflictedAppend brokenAt(long position) {
         if (position <= broken.position().value()) return this;
         BrokenClause newer = new BrokenClause(broken.clause(), Position.of(position));
-        return new Beaten(pending, answersWith(new Conflict(newer)), member, newer);
+        return new ConflictedAppend(pending, answersWith(new Conflict(newer)), member, newer);
     }
 
     List<AppendResult> answersWithMissed(IndexView view, AppliedLog applied) {

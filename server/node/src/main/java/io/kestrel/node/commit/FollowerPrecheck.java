@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * Lets a follower turn doomed appends away itself. Counts only grow, so a condition that its committed prefix breaks
  * is broken for good. A crowd of losers then costs the leader one shared question instead of an append each.
  */
-final class Doorman {
+final class FollowerPrecheck {
     private static final int LOSERS_REMEMBERED = 1 << 14;
 
     private final IndexedLog indexed;
@@ -28,7 +28,7 @@ final class Doorman {
     private final Consumer<PendingAppend> toLeader;
     private final AtomicLongArray recentLosers = new AtomicLongArray(LOSERS_REMEMBERED);
 
-    Doorman(
+    FollowerPrecheck(
             IndexedLog indexed,
             ReadIndex readIndex,
             Answers answers,
@@ -73,8 +73,8 @@ final class Doorman {
     private boolean turnAway(PendingAppend pending, FreshHead head) {
         if (!isDoomed(pending)) return false;
         List<AppendResult> verdict = Sequencer.turnAway(pending.findings);
-        Beaten beaten = Objects.requireNonNull(Beaten.among(pending, verdict));
-        if (beaten.takesTurns() && belongsInLine(beaten.loss(indexed.view()), head)) return false;
+        ConflictedAppend conflicted = Objects.requireNonNull(ConflictedAppend.among(pending, verdict));
+        if (conflicted.takesTurns() && belongsInLine(conflicted.loss(indexed.view()), head)) return false;
         if (pending.letGo()) answers.give(pending, verdict, 0);
         return true;
     }
