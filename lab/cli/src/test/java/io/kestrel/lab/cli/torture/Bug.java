@@ -18,6 +18,15 @@ enum Bug {
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint")),
     REJOIN_RULES_OFF(Fault.AMNESIA, Promise.DURABLE, new Gutted("consensus.rejoin.Standing", "trusted", 1)),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
+    /** Every key passes for one that was never sent before. */
+    DECLINE_IS_NOT_RECORDED(Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("model.Append", "neverSent", 1)),
+    /** It applies only once the next leader has read it from the log. */
+    RULE_APPLIES_LATE(Fault.DELAY, Promise.WITHIN_RULES, new Gutted("sequencer.Sequencer", "changeRules")),
+    BALANCE_IGNORES_THE_WINDOW(
+            Fault.SLOW_DISK,
+            Promise.WITHIN_LIMITS,
+            new Gutted("sequencer.Window", "balance"),
+            new Gutted("sequencer.Window", "count")),
     /** The leader is asked, but nobody waits to reach the head that it names. */
     STALE_FRESH_READS(Fault.FOLLOWER_LAGS, Promise.FRESH_IS_FRESH, new Gutted("node.read.FreshHead", "position")),
     FRESH_READS_ASK_NOBODY(
