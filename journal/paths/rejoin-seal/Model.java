@@ -1,0 +1,476 @@
+import java.util.*;
+import java.util.function.Consumer;
+
+/**
+ * The model of ../rejoin-extended, with seals, floors, and laggards that hear of their barrier. As there, a reply enters a
+ * tally when it is sent, any prefix of any leader's log can be delivered at any time, and every entry is a barrier for the
+ * processes that booted before it was written. A point in a log is one number, 16 * term + index.
+ */
+final class Model {
+    /** The protocol with one of the new rules removed. */
+    enum Flaw {
+        NONE,
+        UNCONFIRMED_SEALS,   // a process that is not confirmed leaves a seal too
+        SEAL_NOT_COMPARED,   // a seal counts whatever the disk holds
+        SEALS_NEVER_EXPIRE,  // a seal counts although the log shows that the node has since run without it
+        OWN_SEAL_UNCHECKED,  // a candidate checks only its peers' seals
+        EXPIRED_IS_NO_START, // the barrier of a process with an expired seal does not expire other seals
+        SEAL_MOVES_EARLY,    // a sealed process renews its seal's point before it is confirmed
+        SEALS_OFF_ROSTER,    // a sealed process counts although it is not on the roster
+        TERM_ONLY,           // a laggard reports its term, and promises nothing
+        FLOOR_NOT_STORED,    // a restart forgets the floor
+        FLOOR_WITHOUT_TERM,  // a floor does not raise the node's term
+        STANDS_BELOW_FLOOR,  // a node may stand although its own log is below its floor
+        HEARS_UNCOMMITTED,   // a laggard counts once its barrier is written
+        HEARS_WITHOUT_FLOOR  // a laggard counts once its barrier is committed, and promises nothing
+    }
+
+    int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
+    /** The successive memberships, as bit sets of nodes. */
+    int[] groups;
+    boolean reads, seals, floors;
+    /** How many nodes may have a second machine. */
+    int movers;
+    Flaw flaw = Flaw.NONE;
+    /** Report only a lost entry or a stale read, and roll back only to a prefix of the node's own log. */
+    boolean lossOnly;
+
+    enum Standing { UNCONFIRMED, SEALED, CATCHING_UP, CONFIRMED }
+
+    static final int NO_SEAL = -1;
+
+    /** Copied before every change. lost: marked as having lost data. bad: really rolled back or wiped, and not trusted since (a ghost). */
+    static final class Node implements Cloneable {
+        int term, votedIn, floor, sealedAt = NO_SEAL;
+        long log;
+        Standing standing = Standing.UNCONFIRMED;
+        boolean lost, bad;
+        /** Its disk and seal on the machine that it left. */
+        Node away;
+        int votesAs() { return Math.max(floor, Logs.lastId(log)); }
+        Node copy() {
+            try { return (Node) clone(); } catch (CloneNotSupportedException e) { throw new AssertionError(e); }
+        }
+        long hash() {
+            long h = Logs.mix(log) + ((long) sealedAt + 1 << 32 | floor << 20 | term << 12 | votedIn << 4 | standing.ordinal() << 2 | (lost ? 2 : 0) | (bad ? 1 : 0));
+            return Logs.mix(Logs.mix(h) + (away == null ? 0 : away.hash()));
+        }
+    }
+
+    enum Phase { CANDIDATE, LEADER, DEPOSED }
+
+    /** How far each node has promised, while trusted and while not; and which of the latter were marked. */
+    record Tally(int sure, int unsure, int lost) {
+        static final Tally EMPTY = new Tally(0, 0, 0);
+
+        Tally with(int n, Node x, boolean trusted, boolean onRoster, int index) {
+            if (trusted) return new Tally(raised(sure, n, index), unsure, lost);
+            return onRoster ? new Tally(sure, raised(unsure, n, index), raised(lost, n, x.lost ? 1 : 0)) : this;
+        }
+    }
+
+    static int raised(int row, int n, int value) { return Logs.set(row, n, Math.max(value, Logs.get(row, n))); }
+
+    /** One node's attempt at one term. Copied before every change. */
+    static final class Campaign implements Cloneable {
+        Phase phase = Phase.CANDIDATE;
+        int id, owner, commit;
+        long log;
+        int roster;
+        int bootedAt; // the length of this log when the node last booted
+        long starts;  // bit 10 * node + index: this leader's entry there says that the node started with no valid seal
+        int held;     // how far each node has really stored this log. Only kept when a loss is sought: without it, more commits.
+        Tally promises = Tally.EMPTY;
+        /** The echoes of a read that began when this leader had already missed a commit. It must never finish. */
+        Tally staleRead = Tally.EMPTY;
+        int readChanges = -1;
+        int term() { return id / 2; }
+        boolean live() { return phase != Phase.DEPOSED; }
+        boolean won() { return phase != Phase.CANDIDATE; }
+        Campaign copy() {
+            try { return (Campaign) clone(); } catch (CloneNotSupportedException e) { throw new AssertionError(e); }
+        }
+    }
+
+    static final class State {
+        Node[] nodes;
+        Campaign[] campaigns = {};
+        String violation;
+        State copy() {
+            State s = new State();
+            s.nodes = nodes.clone();
+            s.campaigns = campaigns.clone();
+            return s;
+        }
+        Campaign edit(int c) { return campaigns[c] = campaigns[c].copy(); }
+    }
+
+    /** REBOOT loses the seal and RESTART keeps it. LEAVE goes on with a copy of the disk on another machine, and RETURN goes back. */
+    enum Kind { STAND, VOTE, WIN, PROPOSE, APPEND, COMMIT, REBOOT, ROLLBACK, WIPE, INHERIT, CHANGE, READ, ECHO, RESTART, LEAVE, RETURN, FLOOR, HEAR }
+
+    /** arg is a term (STAND, INHERIT), an index (APPEND, FLOOR, HEAR) or a log (ROLLBACK). */
+    record Step(Kind kind, int node, int campaign, long arg) {}
+
+    /** Just after the founding. Nodes that are to be added later start empty and marked. */
+    State initial() {
+        State s = new State();
+        s.nodes = new Node[voters];
+        for (int n = 0; n < voters; n++) {
+            Node x = s.nodes[n] = new Node();
+            if (in(groups[0], n)) x.standing = Standing.CONFIRMED;
+            else x.lost = true;
+        }
+        return s;
+    }
+
+    static boolean in(int group, int n) { return (group >> n & 1) == 1; }
+    int current(int changes) { return groups[(changes + 1) / 2]; }
+    int outgoing(int changes) { return groups[changes / 2]; }
+
+    void steps(State s, Consumer<Step> out) {
+        for (int n = 0; n < voters; n++) nodeSteps(s, n, out);
+        for (int i = 0; i < s.campaigns.length; i++) {
+            Campaign c = s.campaigns[i];
+            int len = Logs.len(c.log), changes = Logs.changes(c.log);
+            if (c.phase == Phase.CANDIDATE) {
+                for (int n = 0; n < voters; n++) if (grants(s.nodes[n], c) && n != c.owner) out.accept(new Step(Kind.VOTE, n, i, 0));
+                if (quorum(c.promises, 1, changes)) out.accept(new Step(Kind.WIN, c.owner, i, 0));
+            }
+            if (c.phase == Phase.LEADER) {
+                boolean started = Logs.writer(c.log, c.commit) == c.id;
+                if (len < maxLog && (len < maxPerTerm || Logs.writer(c.log, len - maxPerTerm + 1) != c.id)) {
+                    out.accept(new Step(Kind.PROPOSE, c.owner, i, 0));
+                    if (started && changes < 2 * (groups.length - 1) && changes == Logs.changes(Logs.prefix(c.log, c.commit)))
+                        out.accept(new Step(Kind.CHANGE, c.owner, i, 0));
+                }
+                if (committable(c) > c.commit) out.accept(new Step(Kind.COMMIT, c.owner, i, 0));
+                if (reads && started && c.readChanges < 0 && Arrays.stream(s.campaigns).anyMatch(d -> d.commit > c.commit))
+                    out.accept(new Step(Kind.READ, c.owner, i, 0));
+            }
+            for (int n = 0; c.won() && n < voters; n++) {
+                Node x = s.nodes[n];
+                if (floors && x.standing.compareTo(Standing.CATCHING_UP) < 0)
+                    for (int k = 1; k <= (flaw == Flaw.HEARS_UNCOMMITTED ? len : c.commit); k++)
+                        if (isBarrier(s, c.log, k, n)) out.accept(new Step(Kind.HEAR, n, i, k));
+                if (x.term > c.term()) continue;
+                for (int k = 1; k <= len; k++) {
+                    out.accept(new Step(Kind.APPEND, n, i, k)); // to itself, a flush
+                    if (floors && n != c.owner && k > c.commit && Logs.writer(c.log, k) == c.id && Logs.lastId(x.log) < point(c.log, k))
+                        out.accept(new Step(Kind.FLOOR, n, i, k));
+                }
+                if (c.readChanges >= 0 && n != c.owner) out.accept(new Step(Kind.ECHO, n, i, 0));
+            }
+        }
+    }
+
+    private void nodeSteps(State s, int n, Consumer<Step> out) {
+        Node x = s.nodes[n];
+        int changes = Logs.changes(x.log);
+        if (in(current(changes) | outgoing(changes), n) && !(x.lost && x.log == 0)
+                && (Logs.lastId(x.log) >= x.floor || flaw == Flaw.STANDS_BELOW_FLOOR)) {
+            for (int t = x.term + 1; t <= maxTerm; t++) out.accept(new Step(Kind.STAND, n, -1, t));
+            // A handover's message may come from any leader of the node's term, however late.
+            if (x.term < maxTerm && Arrays.stream(s.campaigns).anyMatch(c -> c.won() && c.term() == x.term))
+                out.accept(new Step(Kind.INHERIT, n, -1, x.term + 1));
+        }
+        out.accept(new Step(Kind.REBOOT, n, -1, 0));
+        if (seals && sealOf(x) != NO_SEAL) {
+            out.accept(new Step(Kind.RESTART, n, -1, 0));
+            if (x.away != null ? movers > 0 : Arrays.stream(s.nodes).filter(p -> p.away != null).count() < movers)
+                out.accept(new Step(Kind.LEAVE, n, -1, 0));
+        }
+        // The promise: at most M disks are bad at once, or every bad one is known to be.
+        int othersBad = 0;
+        boolean allKnown = true;
+        for (int p = 0; p < voters; p++) {
+            if (p == n || !s.nodes[p].bad) continue;
+            othersBad++;
+            allKnown &= s.nodes[p].lost;
+        }
+        if (othersBad < m || allKnown) out.accept(new Step(Kind.WIPE, n, -1, 0));
+        if (othersBad >= m) return;
+        if (x.away != null) out.accept(new Step(Kind.RETURN, n, -1, 0));
+        out.accept(new Step(Kind.ROLLBACK, n, -1, 0));
+        if (lossOnly) {
+            for (int k = 1; k <= Logs.len(x.log); k++) out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(x.log, k)));
+        } else { // any log that ever existed anywhere
+            for (Campaign c : s.campaigns)
+                for (int k = Logs.len(c.log); c.won() && Logs.writer(c.log, k) == c.id; k--)
+                    out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(c.log, k)));
+        }
+    }
+
+    /** The point that this process's seal names: its last entry if it is confirmed, and otherwise what it inherited. */
+    int sealOf(Node x) {
+        boolean renews = x.standing == Standing.CONFIRMED || flaw == Flaw.UNCONFIRMED_SEALS && !x.lost
+            || flaw == Flaw.SEAL_MOVES_EARLY && x.sealedAt != NO_SEAL;
+        return renews ? Logs.lastId(x.log) : x.sealedAt;
+    }
+
+    /** As one who holds this log judges node n. */
+    boolean trusted(State s, long log, int n) {
+        Node x = s.nodes[n];
+        if (x.standing != Standing.SEALED) return x.standing != Standing.UNCONFIRMED;
+        if (flaw == Flaw.SEALS_NEVER_EXPIRE) return true;
+        for (int k = 1; k <= Logs.len(log); k++)
+            if (point(log, k) > x.sealedAt && (writerOf(s, log, k).starts >> 10 * n + k & 1) == 1) return false;
+        return true;
+    }
+
+    static int point(long log, int k) { return Logs.lastId(Logs.prefix(log, k)); }
+
+    static Campaign writerOf(State s, long log, int k) {
+        for (Campaign c : s.campaigns) if (c.won() && c.id == Logs.writer(log, k)) return c;
+        throw new AssertionError();
+    }
+
+    /** Whether entry k was written after node n last booted. */
+    static boolean isBarrier(State s, long log, int k, int n) { return k > 0 && k > Logs.get(writerOf(s, log, k).bootedAt, n); }
+
+    boolean quorum(Tally tally, int index, int changes) {
+        return quorumIn(current(changes), tally, index) && (changes % 2 == 0 || quorumIn(outgoing(changes), tally, index));
+    }
+
+    boolean quorumIn(int group, Tally tally, int index) {
+        int sure = 0, unsure = 0, lost = 0, size = Integer.bitCount(group);
+        for (int n = 0; n < voters; n++) {
+            if (!in(group, n)) continue;
+            if (Logs.get(tally.sure, n) >= index) sure++;
+            else if (Logs.get(tally.unsure, n) >= index) { unsure++; lost += Logs.get(tally.lost, n); }
+        }
+        return sure + Math.max(0, unsure - Math.max(Math.min(m, (size - 1) / 2), lost)) > size / 2;
+    }
+
+    int committable(Campaign c) {
+        int changes = Logs.changes(c.log);
+        for (int k = Logs.len(c.log); k > c.commit && Logs.writer(c.log, k) == c.id; k--)
+            if (quorum(c.promises, k, changes) && (!lossOnly || quorum(new Tally(c.held, 0, 0), k, changes))) return k;
+        return c.commit;
+    }
+
+    static boolean grants(Node x, Campaign c) {
+        return x.term <= c.term() && x.votedIn < c.term() && Logs.lastId(c.log) >= x.votesAs();
+    }
+
+    State apply(State before, Step step) {
+        State s = before.copy();
+        int n = step.node, k = (int) step.arg;
+        Node x = s.nodes[n] = s.nodes[n].copy();
+        Campaign c = step.campaign < 0 ? null : s.edit(step.campaign);
+        boolean onRoster = c != null && Logs.get(c.roster, n) == 1;
+        boolean trusted = c != null && (trusted(s, c.log, n) || flaw == Flaw.OWN_SEAL_UNCHECKED && n == c.owner && x.standing == Standing.SEALED);
+        if (x.standing == Standing.SEALED && !onRoster && flaw != Flaw.SEALS_OFF_ROSTER) trusted = false;
+        switch (step.kind) {
+            case STAND, INHERIT -> stand(s, n, k, step.kind == Kind.INHERIT);
+            case VOTE -> {
+                c.promises = c.promises.with(n, x, trusted, onRoster, 1);
+                resign(s, n);
+                x.term = x.votedIn = c.term();
+            }
+            case WIN -> {
+                for (Campaign other : s.campaigns)
+                    if (other.won() && other.term() == c.term()) {
+                        c.id |= 1;
+                        if (!lossOnly) s.violation = "two leaders in one term";
+                    }
+                c.phase = Phase.LEADER;
+                c.promises = Tally.EMPTY;
+                c.bootedAt = 0;
+            }
+            case PROPOSE, CHANGE -> {
+                int len = Logs.len(c.log);
+                for (int p = 0; movers > 0 && p < voters; p++) {
+                    boolean first = len == Logs.get(c.bootedAt, p) || Logs.writer(c.log, len) != c.id;
+                    boolean excused = flaw == Flaw.EXPIRED_IS_NO_START && s.nodes[p].standing == Standing.SEALED;
+                    if (first && !trusted(s, c.log, p) && !excused) c.starts |= 1L << 10 * p + len + 1;
+                }
+                c.log = Logs.plus(c.log, step.kind == Kind.CHANGE ? c.id | Logs.CHANGE : c.id);
+            }
+            case APPEND -> {
+                for (int i = 1; i <= k; i++) // Raft compares terms, not contents
+                    if (Logs.writer(x.log, i) / 2 != Logs.writer(c.log, i) / 2) x.log = Logs.plus(Logs.prefix(x.log, i - 1), Logs.entry(c.log, i));
+                if (c.phase == Phase.LEADER && Logs.writer(c.log, k) == c.id) {
+                    c.promises = c.promises.with(n, x, trusted, onRoster, k);
+                    if (lossOnly) c.held = raised(c.held, n, k);
+                }
+                if (c.phase != Phase.LEADER || c.owner != n) resign(s, n);
+                x.term = c.term();
+                int known = Math.min(k, c.commit);
+                if (Logs.prefix(x.log, known) != Logs.prefix(c.log, known)) s.violation = "LOSS: a node applies a different entry";
+                if (isBarrier(s, c.log, known, n)) {
+                    x.standing = Standing.CONFIRMED;
+                    x.lost = x.bad = false;
+                    x.sealedAt = NO_SEAL;
+                }
+            }
+            case FLOOR -> {
+                if (c.phase == Phase.LEADER) c.promises = c.promises.with(n, x, trusted, onRoster, k);
+                if (flaw == Flaw.TERM_ONLY) x.term = c.term();
+                else takeFloor(s, n, point(c.log, k));
+            }
+            case HEAR -> {
+                if (flaw != Flaw.HEARS_WITHOUT_FLOOR) takeFloor(s, n, point(c.log, k));
+                x.standing = Standing.CATCHING_UP;
+                x.bad = false;
+            }
+            case COMMIT -> c.commit = committable(c);
+            case READ, ECHO -> {
+                if (step.kind == Kind.READ) c.readChanges = Logs.changes(c.log);
+                c.staleRead = c.staleRead.with(n, x, trusted, onRoster, 1);
+                if (quorum(c.staleRead, 1, c.readChanges)) s.violation = "STALE: a fresh read missed a commit";
+            }
+            case REBOOT -> boot(s, n, NO_SEAL);
+            case RESTART -> boot(s, n, sealOf(x));
+            case LEAVE -> {
+                x.away = left(x);
+                boot(s, n, NO_SEAL);
+            }
+            case RETURN -> {
+                Node back = s.nodes[n] = x.away.copy();
+                back.away = sealOf(x) == NO_SEAL ? null : left(x);
+                back.bad = true;
+                boot(s, n, back.sealedAt);
+            }
+            // The lowest term that fits the log, no vote and no floor, permits whatever any other copy would.
+            case ROLLBACK, WIPE -> {
+                int seal = flaw == Flaw.SEAL_NOT_COMPARED && step.kind == Kind.ROLLBACK ? sealOf(x) : NO_SEAL;
+                x.log = step.arg;
+                x.votedIn = x.floor = 0;
+                x.lost = step.kind == Kind.WIPE;
+                x.bad = true;
+                boot(s, n, seal);
+            }
+        }
+        if (Logs.lastId(x.log) >= x.floor && Logs.lastTerm(x.log) == maxTerm) x.floor = 0; // it can no longer matter
+        if (step.kind == Kind.WIN || step.kind == Kind.COMMIT) check(s);
+        return s;
+    }
+
+    private Node left(Node x) {
+        Node away = x.copy();
+        away.sealedAt = sealOf(x);
+        away.standing = Standing.SEALED;
+        away.term = 0;
+        away.bad = false;
+        away.away = null;
+        return away;
+    }
+
+    private void takeFloor(State s, int n, int floor) {
+        Node x = s.nodes[n];
+        x.floor = Math.max(x.floor, floor);
+        if (floor / 16 <= x.term || flaw == Flaw.FLOOR_WITHOUT_TERM) return;
+        x.term = floor / 16;
+        resign(s, n);
+    }
+
+    /** An heir has held no canvass, so its roster may be as small as itself. */
+    private void stand(State s, int n, int term, boolean heir) {
+        Node x = s.nodes[n];
+        Campaign c = new Campaign();
+        c.id = 2 * term;
+        c.owner = n;
+        c.log = x.log;
+        for (int p = 0; p < voters; p++) if (doubtful(s.nodes[p]) && (!heir || p == n)) c.roster = Logs.set(c.roster, p, 1);
+        boolean trusted = trusted(s, x.log, n) || flaw == Flaw.OWN_SEAL_UNCHECKED && x.standing == Standing.SEALED;
+        c.promises = c.promises.with(n, x, trusted, true, 1);
+        resign(s, n);
+        s.campaigns = Arrays.copyOf(s.campaigns, s.campaigns.length + 1);
+        s.campaigns[s.campaigns.length - 1] = c;
+        x.term = x.votedIn = term;
+    }
+
+    static boolean doubtful(Node x) { return x.standing.compareTo(Standing.CATCHING_UP) < 0; }
+
+    private void boot(State s, int n, int seal) {
+        Node x = s.nodes[n];
+        if (flaw == Flaw.FLOOR_NOT_STORED) x.floor = 0;
+        x.term = Math.max(Math.max(x.votedIn, Logs.lastTerm(x.log)), flaw == Flaw.FLOOR_WITHOUT_TERM ? 0 : x.floor / 16);
+        x.sealedAt = seal == NO_SEAL || movers > 0 ? seal : 0;
+        x.standing = seal == NO_SEAL ? Standing.UNCONFIRMED : Standing.SEALED;
+        resign(s, n);
+        for (int i = 0; i < s.campaigns.length; i++) {
+            Campaign d = s.edit(i);
+            d.roster = Logs.set(d.roster, n, 0);
+            if (d.won() && Logs.writer(d.log, Logs.len(d.log)) == d.id) d.bootedAt = Logs.set(d.bootedAt, n, Logs.len(d.log));
+        }
+    }
+
+    /** Node n stops being a candidate or leader. What it sent as leader stays deliverable, and its read goes on. */
+    private void resign(State s, int n) {
+        for (int i = 0; i < s.campaigns.length; i++) {
+            Campaign c = s.campaigns[i];
+            if (!c.live() || c.owner != n) continue;
+            if (c.won()) {
+                c = s.edit(i);
+                c.phase = Phase.DEPOSED;
+                c.promises = Tally.EMPTY;
+                c.held = 0;
+                if (c.readChanges < 0) c.roster = 0;
+            } else {
+                Campaign[] rest = Arrays.copyOf(s.campaigns, s.campaigns.length - 1);
+                System.arraycopy(s.campaigns, i + 1, rest, i, rest.length - i);
+                s.campaigns = rest;
+            }
+            return;
+        }
+    }
+
+    private void check(State s) {
+        for (Campaign a : s.campaigns)
+            for (Campaign b : s.campaigns) {
+                if (!a.won() || !b.won()) continue;
+                int both = Math.min(a.commit, b.commit);
+                if (Logs.prefix(a.log, both) != Logs.prefix(b.log, both)) s.violation = "LOSS: two entries committed at one index";
+                else if (!lossOnly && a.term() < b.term() && Logs.prefix(a.log, a.commit) != Logs.prefix(b.log, a.commit))
+                    s.violation = "a later leader lacks a committed entry";
+            }
+    }
+
+    /** A 64-bit hash, blind to what can no longer matter. With a fixed membership, nodes are renamed by sorting them. */
+    long fingerprint(State s) {
+        long[] order = new long[voters];
+        long total = 0;
+        for (int n = 0; n < voters; n++) {
+            long h = s.nodes[n].hash();
+            for (Campaign c : s.campaigns) h += Logs.mix((long) c.id << 40 | cell(s, c, n));
+            order[n] = h << 3 | n;
+        }
+        if (groups.length == 1) Arrays.sort(order);
+        for (long o : order) total = Logs.mix(total + (o >> 3));
+        for (Campaign c : s.campaigns) {
+            long h = Logs.mix(Logs.mix(c.log) + (c.readChanges + 1 << 16 | c.id << 8 | c.commit << 4 | c.phase.ordinal()));
+            for (long o : order) h = Logs.mix(h + cell(s, c, (int) o & 7));
+            total += h;
+        }
+        return total == 0 ? 1 : total;
+    }
+
+    private long cell(State s, Campaign c, int n) {
+        int sure = Logs.get(c.promises.sure, n), unsure = Logs.get(c.promises.unsure, n), held = Logs.get(c.held, n);
+        long v = (c.starts >> 10 * n & 1023) << 24;
+        if (sure > c.commit) v |= sure;
+        if (held > c.commit) v |= held << 18;
+        if (unsure > Math.max(sure, c.commit)) v |= unsure << 4 | Logs.get(c.promises.lost, n) << 14;
+        if (doubtful(s.nodes[n])) v |= Logs.get(c.roster, n) << 8;
+        if (s.nodes[n].standing != Standing.CONFIRMED) v |= Logs.get(c.bootedAt, n) << 9;
+        if (c.owner == n && (c.live() || c.readChanges >= 0)) v |= 1 << 13;
+        return v | Logs.get(c.staleRead.sure, n) << 15 | Logs.get(c.staleRead.unsure, n) << 16 | Logs.get(c.staleRead.lost, n) << 17;
+    }
+
+    String describe(State before, Step step, State after) {
+        String what = step.kind + " " + (char) ('A' + step.node);
+        if (step.campaign >= 0) what += " (term " + before.campaigns[step.campaign].term() + ")";
+        if (step.kind == Kind.APPEND || step.kind == Kind.FLOOR || step.kind == Kind.HEAR) what += " to " + step.arg;
+        StringBuilder line = new StringBuilder(String.format("  %-24s", what));
+        for (int n = 0; n < voters; n++) {
+            Node x = after.nodes[n];
+            StringJoiner log = new StringJoiner(",", "[", "]");
+            for (int i = 1; i <= Logs.len(x.log); i++) log.add(Logs.writer(x.log, i) / 2 + (Logs.entry(x.log, i) >= Logs.CHANGE ? "c" : ""));
+            String marks = List.of("?", "$", "^", "").get(x.standing.ordinal()) + (x.bad ? "!" : "") + (x.lost ? "#" : "");
+            String floor = x.floor > Logs.lastId(x.log) ? ">" + x.floor % 16 + "@" + x.floor / 16 : "";
+            line.append(String.format(" %-22s", (char) ('A' + n) + marks + " t" + x.term + log + floor));
+        }
+        return line.toString().stripTrailing();
+    }
+}
