@@ -46,10 +46,11 @@ final class Checkpointer {
         });
     }
 
-    /** The marks go first. An operator who sees this node ready may harm the next, and must not then find two marked. */
+    /** The marks go and the seal comes first. An operator who sees this node ready may harm the next, and must not then find two marked. */
     private void confirm() {
         log.forgetLoss();
         folder.setLostData(false);
+        context.sealer().onConfirmed();
         context.self().raiseTo(Standing.CONFIRMED);
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.seal.SealDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  * @param electionTimeout how long a leader may be silent before it is replaced
  * @param diskStallLimit how long a leader's write may take before it hands over
  * @param checkpointInterval bounds how much is applied again after a restart
+ * @param seals where this machine keeps the proof that a restarted process has its own disk
  */
 public record ConsensusOptions(
         Path directory,
@@ -22,7 +24,8 @@ public record ConsensusOptions(
         OptionalInt rollbackTolerance,
         Duration electionTimeout,
         Duration diskStallLimit,
-        Duration checkpointInterval) {
+        Duration checkpointInterval,
+        SealDirectory seals) {
     public ConsensusOptions {
         voters = Collections.unmodifiableMap(new TreeMap<>(voters));
     }
@@ -34,23 +37,27 @@ public record ConsensusOptions(
                 OptionalInt.empty(),
                 Duration.ofMillis(600),
                 Duration.ofSeconds(2),
-                Duration.ofSeconds(1));
+                Duration.ofSeconds(1), SealDirectory.usual());
     }
 
     public ConsensusOptions withRollbackTolerance(int disks) {
         return new ConsensusOptions(
-                directory, voters, OptionalInt.of(disks), electionTimeout, diskStallLimit, checkpointInterval);
+                directory, voters, OptionalInt.of(disks), electionTimeout, diskStallLimit, checkpointInterval, seals);
     }
 
     public ConsensusOptions withElectionTimeout(Duration timeout) {
-        return new ConsensusOptions(directory, voters, rollbackTolerance, timeout, diskStallLimit, checkpointInterval);
+        return new ConsensusOptions(directory, voters, rollbackTolerance, timeout, diskStallLimit, checkpointInterval, seals);
     }
 
     public ConsensusOptions withDiskStallLimit(Duration limit) {
-        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, limit, checkpointInterval);
+        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, limit, checkpointInterval, seals);
     }
 
     public ConsensusOptions withCheckpointInterval(Duration interval) {
-        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval);
+        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval, seals);
+    }
+
+    public ConsensusOptions withSeals(SealDirectory place) {
+        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, checkpointInterval, place);
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.VoterCore;
+import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.AgreedFormat;
@@ -204,6 +205,11 @@ final class ConsensusTicker implements RaftHost {
 
     boolean hasFailed() {
         return failed.get();
+    }
+
+    @Override
+    public Sealer sealer() {
+        return context.sealer();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange.Command;
 import io.kestrel.consensus.core.MembershipChange.Kind;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.history.HistoryFence;
@@ -79,6 +80,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 network,
                 new AddressBook(options.voters(), folder.bootCheckpoint().addresses()),
                 format,
+                new Sealer(options.seals(), options.directory()),
                 new LocalVoterState(log, options.diskStallLimit(), new Rejoin<>(id, incarnation, quorum)),
                 new PauseAwareClock(),
                 newPool(id));
@@ -286,6 +288,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     public Map<String, Object> details() {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("standing", context.self().standing().name().toLowerCase(Locale.ROOT));
+        details.put("seal", context.sealer().state());
         details.put("disk", context.self().health().name().toLowerCase(Locale.ROOT));
         details.put(
                 "rollbackTolerance",
@@ -391,6 +394,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         historyMonitor.stop();
         retire();
         ticker.stop();
+        context.sealer().close();
     }
 
     private static <T> CompletableFuture<T> notLeading() {

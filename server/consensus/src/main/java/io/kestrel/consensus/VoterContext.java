@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.raft.AgreedFormat;
@@ -18,6 +19,7 @@ record VoterContext(
         PeerNetwork network,
         AddressBook addresses,
         AgreedFormat format,
+        Sealer sealer,
         LocalVoterState self,
         PauseAwareClock clock,
         Executor pool) {

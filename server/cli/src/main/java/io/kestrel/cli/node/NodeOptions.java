@@ -1,5 +1,6 @@
 package io.kestrel.cli.node;
 
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.consensus.ConsensusOptions;
@@ -130,6 +131,14 @@ final class NodeOptions {
     Integer electionTimeoutMillis;
 
     @Option(
+            names = "--seal-dir",
+            paramLabel = "DIR",
+            description =
+                    "A folder in memory (tmpfs) that outlasts this process. With it, a restart counts at once. Default: systemd's RuntimeDirectory, else one in /dev/shm.")
+    @Nullable
+    Path sealDirectory;
+
+    @Option(
             names = "--max-entry-format",
             paramLabel = "N",
             description =
@@ -217,6 +226,7 @@ final class NodeOptions {
             founders.put(voter, address.toString());
         });
         ConsensusOptions options = ConsensusOptions.of(data.toAbsolutePath(), founders);
+        if (sealDirectory != null) options = options.withSeals(new SealDirectory(sealDirectory.toAbsolutePath()));
         if (rollbackTolerance != null)
             options = options.withRollbackTolerance(atLeast(0, "--rollback-tolerance", rollbackTolerance));
         if (electionTimeoutMillis != null) {

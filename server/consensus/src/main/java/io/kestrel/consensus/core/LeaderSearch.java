@@ -28,7 +28,7 @@ final class LeaderSearch {
         this.env = env;
         this.poller = poller;
         this.ownStatus = ownStatus;
-        preVote = new PreVote(env.quorum(), env.electionTimeoutNanos());
+        preVote = new PreVote(env.quorum(), env.rejoin(), env.electionTimeoutNanos());
         restedNanos = env.now();
     }
 

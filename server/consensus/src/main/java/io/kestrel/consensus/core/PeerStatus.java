@@ -42,6 +42,11 @@ public record PeerStatus(
         return incarnation.standing();
     }
 
+    /** It votes for no candidate whose log ends before this. */
+    public LogPoint votesAs() {
+        return LogPoint.later(lastEntry, incarnation.floor());
+    }
+
     public @Nullable UUID history() {
         return profile.history;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Quorum;
 import java.util.Comparator;
 import java.util.Map;
@@ -33,12 +34,14 @@ final class PreVote {
     }
 
     private final Quorum quorum;
+    private final Rejoin<?> rejoin;
     private final long timeoutNanos;
     private boolean wouldWin;
     private long wouldWinSinceNanos;
 
-    PreVote(Quorum quorum, long electionTimeoutNanos) {
+    PreVote(Quorum quorum, Rejoin<?> rejoin, long electionTimeoutNanos) {
         this.quorum = quorum;
+        this.rejoin = rejoin;
         timeoutNanos = electionTimeoutNanos;
     }
 
@@ -76,18 +79,18 @@ final class PreVote {
         return claim(candidate, all) != Claim.NONE
                 && quorum.reached(candidate.voters(), id -> {
                     PeerStatus voter = all.get(id);
-                    return voter != null && supports(voter, candidate) ? voter.standing() : null;
+                    return voter != null && supports(voter, candidate) ? rejoin.judge(id, voter.incarnation()) : null;
                 });
     }
 
     private static boolean supports(PeerStatus voter, PeerStatus candidate) {
         return voter.wantsLeader()
                 && voter.health() != Health.STALLED
-                && voter.lastEntry().compareTo(candidate.lastEntry()) <= 0;
+                && !voter.votesAs().isAfter(candidate.lastEntry());
     }
 
     private static Claim claim(PeerStatus node, Map<String, PeerStatus> all) {
-        if (node.health() == Health.STALLED) return Claim.NONE;
+        if (node.health() == Health.STALLED || node.votesAs().isAfter(node.lastEntry())) return Claim.NONE;
         if (node.voters().contains(node.id())) return node.health() == Health.FIT ? Claim.FIT : Claim.IMPAIRED;
         boolean stillNeeded = all.values().stream()
                 .anyMatch(other -> other.wantsLeader() && other.voters().contains(node.id()));

@@ -201,7 +201,7 @@ public final class DataFolder {
     public Vote bootVote() {
         return voteFiles.stream()
                 .flatMap(stored -> Stream.ofNullable(stored.content()))
-                .max(Comparator.comparingLong(Vote::term))
+                .max(Comparator.comparingLong(Vote::term).thenComparing(Vote::floor))
                 .orElse(Vote.NONE);
     }
 

@@ -19,7 +19,8 @@ record StoredFile<T>(
         @Nullable Identity owner,
         @Nullable T content,
         boolean damaged) {
-    private static final int FORMAT_VERSION = 1;
+    /** 2 added a floor to the vote and unsealed starts to the checkpoint. A release that overlooked them would not be safe. */
+    private static final int FORMAT_VERSION = 2;
 
     static <T> StoredFile<T> read(Path path, Function<Decoder, @Nullable T> reader) {
         CheckedFile file = new CheckedFile(path, FORMAT_VERSION);

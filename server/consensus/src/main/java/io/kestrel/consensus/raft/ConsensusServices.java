@@ -15,5 +15,8 @@ public final class ConsensusServices {
     public static final int VOTE = 10;
     public static final int TIMEOUT_NOW = 11;
 
+    public static final int FLOOR = 12;
+    public static final int COMMITTED_BARRIER = 13;
+
     private ConsensusServices() {}
 }

@@ -1,5 +1,7 @@
 package io.kestrel.consensus.raft;
 
+import java.util.function.BiConsumer;
+import io.kestrel.consensus.seal.Sealer;
 import static io.kestrel.model.Invariants.check;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Our log as JRaft's. It is kept for good, so a request to drop its beginning is a bug. */
 final class LogAdapter implements LogStorage {
     private final SegmentLog log;
-    private final AddressBook addresses;
-    private final AgreedFormat format;
+    private final Sealer sealer;
+    private final BiConsumer<Barrier, LogPoint> onBarrier;
     private final DurableIndexTracker durability;
     private final DamagePolicy damage;
     private final Consumer<LogPoint> onFlushed;
@@ -29,15 +31,15 @@ final class LogAdapter implements LogStorage {
 
     LogAdapter(
             SegmentLog log,
-            AddressBook addresses,
-            AgreedFormat format,
+            Sealer sealer,
+            BiConsumer<Barrier, LogPoint> onBarrier,
             DurableIndexTracker durability,
             DamagePolicy damage,
             Consumer<LogPoint> onFlushed,
             Consumer<Throwable> onFatal) {
         this.log = log;
-        this.addresses = addresses;
-        this.format = format;
+        this.sealer = sealer;
+        this.onBarrier = onBarrier;
         this.durability = durability;
         this.damage = damage;
         this.onFlushed = onFlushed;
@@ -102,6 +104,7 @@ final class LogAdapter implements LogStorage {
             log.append(stored);
             LogPoint last =
                     new LogPoint(stored.getLast().index(), stored.getLast().term());
+            sealer.onLogEndsAt(last);
             durability.onDiskEndsAt(last);
             onFlushed.accept(last);
             return entries.size();
@@ -114,7 +117,9 @@ final class LogAdapter implements LogStorage {
     @Override
     public boolean truncateSuffix(long lastIndexKept) {
         try {
-            durability.onDiskEndsAt(new LogPoint(lastIndexKept, termAt(lastIndexKept)));
+            LogPoint last = new LogPoint(lastIndexKept, termAt(lastIndexKept));
+            durability.onDiskEndsAt(last);
+            sealer.onLogEndsAt(last);
             log.truncateAfter(lastIndexKept);
             return true;
         } catch (RuntimeException | Error e) {
@@ -139,9 +144,6 @@ final class LogAdapter implements LogStorage {
 
     private void readIfBarrier(io.kestrel.log.batch.LogEntry entry) {
         if (entry.kind() != io.kestrel.log.batch.LogEntry.Kind.BARRIER) return;
-        Barrier barrier = Barrier.parse(entry.payload());
-        // A node that went back to an older release a moment ago must not help to commit a format that it cannot read.
-        format.requireReadable(barrier.format());
-        addresses.learn(barrier);
+        onBarrier.accept(Barrier.parse(entry.payload()), new LogPoint(entry.index(), entry.term()));
     }
 }

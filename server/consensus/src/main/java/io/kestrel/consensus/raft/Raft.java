@@ -57,6 +57,7 @@ public final class Raft {
     private final VoteAdapter votes;
     private final RaftStateMachine applier;
     private final RaftSender sender;
+    private final FloorExchange floors;
     private final ConfigurationEntry firstConfiguration;
     private final AtomicReference<LogPoint> knownCommit = new AtomicReference<>(new LogPoint(0, 0));
     private volatile KnownVoters knownVoters;
@@ -95,10 +96,14 @@ public final class Raft {
         durability = new DurableIndexTracker(log, new LogPoint(checkpoint.index(), checkpoint.term()));
         damage = new DamagePolicy(this::isApplying, () -> stopping);
         LogAdapter storage =
-                new LogAdapter(log, addresses, raftHost.format(), durability, damage, this::onFlushed, this::onFatal);
+                new LogAdapter(log, raftHost.sealer(), this::onBarrierStored, durability, damage, this::onFlushed, this::onFatal);
+        checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         storage.readAfter(checkpoint);
+        rejoin.raiseFloor(folder.bootVote().floor());
+        if (raftHost.sealer().start(identity, folder.bootVote(), log) instanceof LogPoint sealedAt)
+            rejoin.onSealMatched(sealedAt);
         votes = new VoteAdapter(
-                folder, log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);
+                folder, raftHost.sealer(), log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);
         rejoin.onStart(votes.getTerm());
         applier = new RaftStateMachine(listener, checkpoint.index(), durability, rejoin, raftHost, this::onFatal);
         sender = new RaftSender(this, network, addresses, pool);
@@ -108,6 +113,8 @@ public final class Raft {
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
         voters();
         new RaftReceiver(this, node, raftHost).serveOn(network);
+        floors = new FloorExchange(this, sender, network, addresses, pool);
+        floors.serve();
         pool.execute(() -> LeaderClassPreloader.run(node));
     }
 
@@ -196,7 +203,7 @@ public final class Raft {
     public Checkpoint checkpoint() {
         LogPoint point = durability.durable();
         Voters voters = EntryCodec.voters(node.logManager().getConfiguration(point.index()));
-        return new Checkpoint(point.index(), point.term(), voters, addresses.added());
+        return new Checkpoint(point.index(), point.term(), voters, addresses.added(), rejoin.unsealedStarts());
     }
 
     public void propose(long term, byte[] batch, Runnable onDropped) {
@@ -292,6 +299,7 @@ public final class Raft {
     /** Call it often. It lets held replies through that this node's own standing now allows, and gives up on old ones. */
     public void reviewHeldReplies() {
         sender.release(rejoin.review(voters()));
+        floors.tick();
         for (RaftReply reply : rejoin.expire(System.nanoTime() - voteTimeout().toNanos())) {
             sender.fail(reply.callback(), "too few confirmed voters agree");
         }
@@ -301,6 +309,7 @@ public final class Raft {
     public void stop() {
         stopping = true;
         RaftReceiver.stopServing(network);
+        floors.stopServing();
         applier.stop();
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         Thread.ofPlatform().daemon().name(id + "-stopping").start(() -> node.shutdown(_ -> stopped.complete(null)));
@@ -320,12 +329,33 @@ public final class Raft {
         return electionTimeout.multipliedBy(RaftSettings.TIMEOUT_FACTOR);
     }
 
+    /**
+     * Blocks, and says whether the floor is on disk.
+     *
+     * @param committed otherwise it is taken only if this node has heard of no later term, as an entry would be
+     */
+    boolean takeFloor(LogPoint floor, boolean committed) {
+        // Under the lock, so that every vote either comes first and raises the term, or sees the floor.
+        return node.lockedIf(() -> !stopping && (committed || term() <= floor.term()), () -> {
+                    if (term() < floor.term()) node.becomeFollower(floor.term(), "a later term has entries");
+                    rejoin.raiseFloor(floor);
+                })
+                && votes.storeFloor(floor);
+    }
+
+    private void onBarrierStored(Barrier barrier, LogPoint at) {
+        // A node that went back to an older release a moment ago must not help to commit a format that it cannot read.
+        raftHost.format().requireReadable(barrier.format());
+        addresses.learn(barrier);
+        rejoin.onStored(barrier, at);
+    }
+
     private boolean leads(long term) {
         return leadingTerm() == term;
     }
 
     private boolean beginCampaign(long term) {
-        if (!rejoin.beginCampaign(term, voters())) return false;
+        if (!rejoin.beginCampaign(term, lastEntry(), voters())) return false;
         raftHost.onElection();
         return true;
     }

@@ -1,8 +1,11 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.consensus.seal.Sealer;
 /** What Raft needs from the node around it. No method may block. */
 public interface RaftHost {
     AgreedFormat format();
+
+    Sealer sealer();
 
     /** Whether the disk can be expected to take a vote. */
     boolean canVote();

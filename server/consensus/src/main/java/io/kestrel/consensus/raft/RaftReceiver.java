@@ -1,5 +1,6 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.consensus.rejoin.LogPoint;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -143,7 +144,8 @@ final class RaftReceiver {
         if (!raftHost.canVote()) throw Raft.unavailable("this voter's disk is stalled");
         if (request.getTerm() > raft.term()) raftHost.onElection();
         RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
-        boolean granted = response.getGranted() && raft.rejoin.mayGrant(request.getTerm());
+        LogPoint theirs = new LogPoint(request.getLastLogIndex(), request.getLastLogTerm());
+        boolean granted = response.getGranted() && raft.rejoin.mayGrant(request.getTerm(), theirs);
         answer.sendResponse(response.toBuilder().setGranted(granted).build());
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.consensus.rejoin.LogPoint;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -88,7 +89,7 @@ final class RaftStateMachine extends StateMachineAdapter {
                 entries.setErrorAndRollback(1, new Status(RaftError.ESHUTDOWN, "this node is stopping"));
                 return;
             }
-            if (barrier != null) rejoin.onApplied(barrier, index);
+            if (barrier != null) rejoin.onApplied(barrier, new LogPoint(index, entries.getTerm()));
             if (entries.done() instanceof Awaited awaited) awaited.applied.complete(index);
         }
     }

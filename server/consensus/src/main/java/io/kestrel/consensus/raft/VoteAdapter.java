@@ -1,5 +1,8 @@
 package io.kestrel.consensus.raft;
 
+import java.util.function.UnaryOperator;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.seal.Sealer;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
@@ -12,25 +15,29 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
- * JRaft's term and vote. Only a vote is written: a higher term alone is no promise, and one in which this node has
+ * JRaft's term and vote. Only a vote or a floor is written: a higher term alone is no promise, and one in which this node has
  * acknowledged entries is in its log. That halves the syncs of an election, and lets a node with a stalled disk step down.
  */
 final class VoteAdapter implements RaftMetaStorage {
     private final DataFolder folder;
+    private final Sealer sealer;
     private final PeerId self;
     private final LongPredicate mayStand;
     private final Consumer<Throwable> onFatal;
     private volatile long term;
     private PeerId votedFor;
+    private Vote stored;
 
     /** @param mayStand is asked before this node votes for itself, and so before any request for a vote leaves */
-    VoteAdapter(DataFolder folder, long lastLogTerm, PeerId self, LongPredicate mayStand, Consumer<Throwable> onFatal) {
+    VoteAdapter(DataFolder folder, Sealer sealer, long lastLogTerm, PeerId self, LongPredicate mayStand, Consumer<Throwable> onFatal) {
         this.folder = folder;
+        this.sealer = sealer;
         this.self = self;
         this.mayStand = mayStand;
         this.onFatal = onFatal;
         Vote vote = folder.bootVote();
-        term = Math.max(vote.term(), lastLogTerm);
+        stored = vote;
+        term = Math.max(Math.max(vote.term(), vote.floor().term()), lastLogTerm);
         votedFor = vote.term() == term && term > 0 ? EntryCodec.peer(vote.candidate()) : PeerId.emptyPeer();
     }
 
@@ -61,8 +68,21 @@ final class VoteAdapter implements RaftMetaStorage {
         votedFor = candidate;
         if (candidate.isEmpty()) return true;
         if (candidate.equals(self) && !mayStand.test(newTerm)) return false;
+        return store(last -> new Vote(newTerm, candidate.getIp(), last.floor()));
+    }
+
+    /** Blocks, and says whether the disk now has it. */
+    boolean storeFloor(LogPoint floor) {
+        return store(last -> new Vote(last.term(), last.candidate(), LogPoint.later(floor, last.floor())));
+    }
+
+    private synchronized boolean store(UnaryOperator<Vote> change) {
+        Vote next = change.apply(stored);
+        if (next.equals(stored)) return true;
         try {
-            folder.saveVote(new Vote(newTerm, candidate.getIp()));
+            folder.saveVote(next);
+            sealer.onVoteStored(next);
+            stored = next;
             return true;
         } catch (UncheckedIOException e) {
             if (!Disk.isFull(Objects.requireNonNull(e.getCause()))) onFatal.accept(e);

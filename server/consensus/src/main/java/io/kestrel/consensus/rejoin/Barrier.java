@@ -1,5 +1,6 @@
 package io.kestrel.consensus.rejoin;
 
+import java.util.List;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import java.nio.ByteBuffer;
@@ -13,22 +14,23 @@ import java.util.Set;
  * An entry that holds no events.
  *
  * @param boots the processes that it confirms
+ * @param unsealed the nodes on which those processes started with no seal, or an expired one
  * @param addresses where voters that are about to be added can be reached
  * @param format an entry format that may be written once this is committed, or 0
  */
-public record Barrier(Set<Long> boots, Map<String, String> addresses, int format) {
+public record Barrier(Set<Long> boots, List<String> unsealed, Map<String, String> addresses, int format) {
     public static final Barrier PLAIN = new Barrier(Set.of(), Map.of());
 
     /** JRaft has one type for all our entries. A batch begins with 16 bytes of its hash, and so never with these. */
     private static final byte[] MARK = "kestrel barrier1".getBytes(StandardCharsets.US_ASCII);
 
     public Barrier(Set<Long> boots, Map<String, String> addresses) {
-        this(boots, addresses, 0);
+        this(boots, List.of(), addresses, 0);
     }
 
     /** The same, agreeing on at least this format. */
     public Barrier withFormat(int least) {
-        return new Barrier(boots, addresses, Math.max(format, least));
+        return new Barrier(boots, unsealed, addresses, Math.max(format, least));
     }
 
     public static boolean isOne(byte[] payload) {
@@ -38,7 +40,7 @@ public record Barrier(Set<Long> boots, Map<String, String> addresses, int format
     public byte[] toBytes() {
         Encoder out = new Encoder().textMap(addresses).number(boots.size());
         boots.forEach(out::number);
-        byte[] body = out.number(format).toBytes();
+        byte[] body = out.number(format).texts(unsealed).toBytes();
         return ByteBuffer.allocate(MARK.length + body.length)
                 .put(MARK)
                 .put(body)
@@ -50,6 +52,7 @@ public record Barrier(Set<Long> boots, Map<String, String> addresses, int format
         Map<String, String> addresses = in.textMap();
         Set<Long> boots = new HashSet<>();
         for (long left = in.number(); left > 0; left--) boots.add(in.number());
-        return new Barrier(boots, addresses, in.hasMore() ? (int) in.number() : 0);
+        int format = in.hasMore() ? (int) in.number() : 0;
+        return new Barrier(boots, in.hasMore() ? in.texts() : List.of(), addresses, format);
     }
 }

@@ -25,6 +25,7 @@ public final class Campaign<R> {
     private static final class Promises {
         long trustedThrough = NOTHING;
         long doubtfulThrough = NOTHING;
+        long storedThrough = NOTHING;
         Standing doubt = Standing.UNCONFIRMED;
 
         void add(Standing standing, long index) {
@@ -39,12 +40,16 @@ public final class Campaign<R> {
         }
     }
 
+    /** Rule 8: these voters are to promise {@code floor}, since a majority holds it and only their lag keeps it from committing. */
+    public record FloorRequest(LogPoint floor, List<String> laggards) {}
+
     private record Held<R>(R reply, long index, long sinceNanos) {}
 
     private final String self;
     private final long term;
     private final Quorum quorum;
     private final Map<String, Long> roster;
+    private final UnsealedStarts starts;
     private final Map<String, Promises> promises = new HashMap<>();
     private final List<Held<R>> held = new ArrayList<>();
     private Standing ownStanding;
@@ -56,7 +61,14 @@ public final class Campaign<R> {
      *
      * @param knownBoots the last boot id heard from each peer
      */
-    public Campaign(String self, Standing ownStanding, long term, Map<String, Long> knownBoots, Quorum quorum) {
+    Campaign(
+            String self,
+            Standing ownStanding,
+            long term,
+            Map<String, Long> knownBoots,
+            UnsealedStarts starts,
+            Quorum quorum) {
+        this.starts = starts;
         this.self = self;
         this.ownStanding = ownStanding;
         this.term = term;
@@ -72,11 +84,12 @@ public final class Campaign<R> {
     /**
      * What a peer's reply is worth in this term, or null for nothing. Every doubtful process on the roster was running when
      * it froze, so only the tolerated few can be wrong. Without it, one rollback after another could each add a reply.
+     * A sealed process needs the roster too: its seal may have expired in an entry that this node lacks.
      */
     public @Nullable Standing worth(String peer, Incarnation incarnation) {
         Long known = roster.get(peer);
-        boolean counts = incarnation.standing().trusted() || (known != null && known == incarnation.boot());
-        return counts ? incarnation.standing() : null;
+        boolean counts = incarnation.standing().isAtLeast(Standing.VOUCHED) || (known != null && known == incarnation.boot());
+        return counts ? starts.judge(peer, incarnation) : null;
     }
 
     public synchronized List<R> onVote(String peer, Incarnation incarnation, R reply, Voters voters, long nowNanos) {
@@ -88,13 +101,38 @@ public final class Campaign<R> {
     /** @param index the last entry acknowledged, which must be of this term: others commit nothing by being counted */
     public synchronized List<R> onAck(
             String peer, Incarnation incarnation, long index, R reply, Voters voters, long nowNanos) {
-        promise(peer, worth(peer, incarnation), index);
-        boolean plain = ownStanding.trusted() && incarnation.standing().trusted();
+        Standing worth = worth(peer, incarnation);
+        promise(peer, worth, index);
+        Promises made = promisesOf(peer);
+        made.storedThrough = Math.max(made.storedThrough, index);
+        boolean plain = ownStanding.trusted() && worth != null && worth.trusted();
         if (plain && held.isEmpty()) return List.of(reply);
         if (!plain) held.add(new Held<>(reply, index, nowNanos));
         List<R> released = release(voters);
         if (plain) released.add(reply);
         return released;
+    }
+
+    /** Null unless a reply has been held since before this time, and a floor would let it through. */
+    synchronized @Nullable FloorRequest floorToAsk(Voters voters, long heldBeforeNanos) {
+        if (held.isEmpty() || held.getFirst().sinceNanos - heldBeforeNanos >= 0) return null;
+        // With fewer copies, a crash could leave nobody for whom the laggards may vote.
+        long index = held.stream()
+                .mapToLong(Held::index)
+                .filter(each -> quorum.reached(voters, node -> storedBy(node) >= each ? Standing.CONFIRMED : null))
+                .max()
+                .orElse(VOTE);
+        if (index == VOTE) return null;
+        List<String> laggards = voters.all().stream()
+                .filter(node -> !node.equals(self) && storedBy(node) < index && promised(node, index) == null)
+                .toList();
+        return new FloorRequest(new LogPoint(index, term), laggards);
+    }
+
+    /** A peer will vote as if it held this term's entries through {@code index}. Raft never sees this, and counts only copies. */
+    synchronized List<R> onFloor(String peer, Incarnation incarnation, long index, Voters voters) {
+        promise(peer, worth(peer, incarnation), index);
+        return release(voters);
     }
 
     /** The leader's own disk has synced an entry of this term. */
@@ -115,8 +153,15 @@ public final class Campaign<R> {
     }
 
     private void promise(String node, @Nullable Standing standing, long index) {
-        if (standing != null)
-            promises.computeIfAbsent(node, _ -> new Promises()).add(standing, index);
+        if (standing != null) promisesOf(node).add(standing, index);
+    }
+
+    private Promises promisesOf(String node) {
+        return promises.computeIfAbsent(node, _ -> new Promises());
+    }
+
+    private long storedBy(String node) {
+        return node.equals(self) ? flushedThrough : promisesOf(node).storedThrough;
     }
 
     private List<R> release(Voters voters) {

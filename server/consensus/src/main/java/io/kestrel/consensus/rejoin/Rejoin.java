@@ -1,5 +1,12 @@
 package io.kestrel.consensus.rejoin;
 
+import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -18,9 +25,17 @@ import org.jspecify.annotations.Nullable;
 public final class Rejoin<R> {
     private static final long NO_BARRIER = Long.MAX_VALUE;
 
+    /** Enough for every process that may still be catching up. */
+    private static final int BARRIERS_REMEMBERED = 64;
+
+    /** A follower that keeps up answers sooner, and is spared a write. */
+    private static final long FLOOR_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     private final String id;
     private final Quorum quorum;
     private final Map<String, Long> knownBoots = new ConcurrentHashMap<>();
+    private final UnsealedStarts starts = new UnsealedStarts();
+    private final SequencedMap<Long, LogPoint> committedBarriers = new LinkedHashMap<>();
     private volatile Incarnation incarnation;
     private volatile VoteGrants grants = new VoteGrants(Long.MAX_VALUE);
     private volatile @Nullable Campaign<R> campaign;
@@ -41,9 +56,50 @@ public final class Rejoin<R> {
         return incarnation.standing();
     }
 
-    /** A process's standing only ever rises. */
+    /** A process's standing only ever rises, unless it finds that its seal had expired. */
     public synchronized void raiseTo(Standing standing) {
-        if (standing.compareTo(standing()) > 0) incarnation = new Incarnation(incarnation.boot(), standing);
+        if (standing.compareTo(standing()) > 0) incarnation = incarnation.withStanding(standing);
+    }
+
+    /** Rule 6: the disk is no older than the seal that this machine kept. */
+    public synchronized void onSealMatched(LogPoint sealedAt) {
+        if (standing() != Standing.UNCONFIRMED) return;
+        var sealed = new Incarnation(incarnation.boot(), Standing.SEALED, sealedAt, incarnation.floor());
+        incarnation = sealed.withStanding(starts.judge(id, sealed));
+    }
+
+    /** Rule 7: the log, or a checkpoint of it, says that this node started with no valid seal. */
+    public synchronized void onUnsealedStart(String node, LogPoint barrier) {
+        starts.learn(node, barrier);
+        incarnation = incarnation.withStanding(starts.judge(id, incarnation));
+    }
+
+    /** For a checkpoint. */
+    public Map<String, LogPoint> unsealedStarts() {
+        return starts.toMap();
+    }
+
+    /** The standing that a process claims, unless this node's log shows that its seal has expired. */
+    public Standing judge(String node, Incarnation process) {
+        return starts.judge(node, process);
+    }
+
+    /** Rule 5, for a leader: the entry that confirms these processes, by node id. */
+    public Barrier barrierFor(Map<String, Incarnation> processes) {
+        Set<Long> boots = new TreeSet<>();
+        List<String> unsealed = new ArrayList<>();
+        new TreeMap<>(processes).forEach((node, process) -> {
+            boots.add(process.boot());
+            Standing standing = judge(node, process);
+            if (standing != Standing.SEALED && !standing.isAtLeast(Standing.CATCHING_UP)) unsealed.add(node);
+        });
+        return new Barrier(boots, unsealed, Map.of(), 0);
+    }
+
+    /** Rules 8 and 9. It binds at once, but counts for others only when it is on disk and Raft's term has reached its term. */
+    public synchronized void raiseFloor(LogPoint floor) {
+        incarnation = new Incarnation(
+                incarnation.boot(), standing(), incarnation.sealedAt(), LogPoint.later(floor, incarnation.floor()));
     }
 
     /** The disk has been read, and knows of this term. No vote leaves before. */
@@ -55,17 +111,18 @@ public final class Rejoin<R> {
         knownBoots.put(peer, theirs.boot());
     }
 
-    /** Rule 4: whether a vote that Raft has granted may leave this node. */
-    public boolean mayGrant(long term) {
-        return grants.release(term);
+    /** Rules 4 and 8: whether a vote that Raft has granted, to a candidate whose log ends there, may leave this node. */
+    public boolean mayGrant(long term, LogPoint candidatesLast) {
+        return !incarnation.floor().isAfter(candidatesLast) && grants.release(term);
     }
 
     /** Rule 2. Called before this node votes for itself, which it may only if this returns true. */
-    public boolean beginCampaign(long term, Voters voters) {
+    public boolean beginCampaign(long term, LogPoint ownLast, Voters voters) {
+        if (incarnation.floor().isAfter(ownLast)) return false;
         Standing own = standing();
         // A sole voter wins with no reply that could be held, so it is judged here.
         if (voters.all().equals(List.of(id)) && !quorum.reached(voters, _ -> own)) return false;
-        campaign = new Campaign<>(id, own, term, knownBoots, quorum);
+        campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum);
         return true;
     }
 
@@ -90,6 +147,18 @@ public final class Rejoin<R> {
         return own == null ? List.of() : own.onAck(peer, from, last.index(), reply, voters, nowNanos);
     }
 
+    /** Rule 8, for the leader of {@code term}. Call it often. */
+    public Campaign.@Nullable FloorRequest floorToAsk(long term, Voters voters, long nowNanos) {
+        Campaign<R> own = campaignFor(term);
+        return own == null ? null : own.floorToAsk(voters, nowNanos - FLOOR_AFTER_NANOS);
+    }
+
+    /** A peer has stored this floor, and had heard of no later term. */
+    public List<R> onFloor(String peer, Incarnation from, LogPoint floor, Voters voters) {
+        Campaign<R> own = campaignFor(floor.term());
+        return own == null ? List.of() : own.onFloor(peer, from, floor.index(), voters);
+    }
+
     /** This node's own disk has synced through {@code last}. */
     public List<R> onFlushed(LogPoint last, Voters voters) {
         Campaign<R> own = campaignFor(last.term());
@@ -108,16 +177,27 @@ public final class Rejoin<R> {
         return last == null ? List.of() : last.expire(beforeNanos);
     }
 
-    /** Rule 5: the entry with which a leader confirms these processes, by node id. */
-    public Barrier barrierFor(Map<String, Incarnation> processes) {
-        return new Barrier(
-                processes.values().stream().map(Incarnation::boot).collect(Collectors.toCollection(TreeSet::new)),
-                Map.of());
+    /** Comes before the barrier is written to this node's log, and for each one that is found there at the start. */
+    public void onStored(Barrier barrier, LogPoint at) {
+        barrier.unsealed().forEach(node -> onUnsealedStart(node, at));
     }
 
-    /** For the thread that applies. */
-    public void onApplied(Barrier barrier, long index) {
-        if (ownBarrierIndex == NO_BARRIER && barrier.boots().contains(incarnation.boot())) ownBarrierIndex = index;
+    /** For the thread that applies. A leader may get here before its own disk has the entry. */
+    public synchronized void onApplied(Barrier barrier, LogPoint at) {
+        onStored(barrier, at);
+        if (ownBarrierIndex == NO_BARRIER && barrier.boots().contains(incarnation.boot())) ownBarrierIndex = at.index();
+        barrier.boots().forEach(boot -> committedBarriers.putIfAbsent(boot, at));
+        while (committedBarriers.size() > BARRIERS_REMEMBERED) committedBarriers.pollFirstEntry();
+    }
+
+    /** Rule 9, for a peer that asks: the committed entry that names its boot id, if this node has applied one lately. */
+    public synchronized @Nullable LogPoint committedBarrierOf(long boot) {
+        return committedBarriers.get(boot);
+    }
+
+    /** Rule 9: whether this process would gain by hearing that its barrier has committed. */
+    public boolean awaitsOwnBarrier() {
+        return !standing().isAtLeast(Standing.CATCHING_UP) && ownBarrierIndex == NO_BARRIER;
     }
 
     /** Rule 5. The barrier must be on disk too, or a restart now would leave an old disk that passed for a whole one. */

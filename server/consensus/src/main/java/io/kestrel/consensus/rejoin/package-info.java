@@ -14,6 +14,21 @@
  *   <li><b>Confirm.</b> A process is confirmed once it has applied, and holds on disk, an entry that names its boot id.
  * </ol>
  *
+ * <p>Those alone would stop the cluster on ordinary days. Four more keep it serving:
+ *
+ * <ol start="6">
+ *   <li><b>Seal.</b> Before a promise leaves a confirmed process, it notes in the machine's memory what its disk holds. The
+ *       next process is not discounted if the disk is no older, and keeps the seal up. It must still be on the roster. Any
+ *       other process removes the seal before it promises anything.
+ *   <li><b>Expiry.</b> A barrier says which nodes started with no valid seal. That expires their earlier seals, on any
+ *       machine ({@link UnsealedStarts}).
+ *   <li><b>Floor.</b> The extra replies of rule 3 are there to refuse bad candidates, not to be copies. So when a plain
+ *       majority holds an entry, a laggard may instead promise, on disk, to vote as if it held that entry. It then votes
+ *       for no shorter log, its own included.
+ *   <li><b>Hearing.</b> A process that hears from any voter that its barrier has committed takes that as its floor, and is
+ *       no longer discounted. It is then as safe as one that holds the barrier, though it serves nothing until it does.
+ * </ol>
+ *
  * <p>{@link Rejoin} applies them for one process.
  */
 package io.kestrel.consensus.rejoin;

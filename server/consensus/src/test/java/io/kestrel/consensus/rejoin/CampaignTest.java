@@ -15,7 +15,7 @@ class CampaignTest {
     private static final Map<String, Long> ROSTER = Map.of("b", 2L, "c", 3L, "d", 4L);
 
     private static Campaign<String> campaign(Standing own) {
-        return new Campaign<>("a", own, 7, ROSTER, Quorum.LARGEST_MINORITY);
+        return new Campaign<>("a", own, 7, ROSTER, new UnsealedStarts(), Quorum.LARGEST_MINORITY);
     }
 
     @Test

@@ -26,6 +26,9 @@ public final class CheckedFile {
     /** The content last read or written. */
     private byte @Nullable [] known;
 
+    private int knownVersion;
+
+    /** @param version the one that is written. Earlier ones are read too, so each may only add to the end of the last. */
     public CheckedFile(Path file, int version) {
         this.file = file.toAbsolutePath();
         this.version = version;
@@ -35,7 +38,7 @@ public final class CheckedFile {
      * Empty if there is no such file.
      *
      * @throws DamagedFileException if it fails its checksum
-     * @throws StartupException if another version of Kestrel wrote it
+     * @throws StartupException if a later release wrote it
      */
     public synchronized Optional<byte[]> read() {
         byte[] bytes;
@@ -49,12 +52,13 @@ public final class CheckedFile {
         }
         if (!isIntact(bytes)) throw new DamagedFileException(file);
         int found = Bytes.getInt(bytes, Integer.BYTES);
-        if (found != version) {
+        if (found > version) {
             throw new StartupException(
-                    "%s has format version %d, but this Kestrel reads version %d. Run the release that wrote it."
+                    "%s has format version %d, but this Kestrel reads up to version %d. Run the release that wrote it."
                             .formatted(file, found, version));
         }
         known = Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+        knownVersion = found;
         return Optional.of(known);
     }
 
@@ -65,11 +69,12 @@ public final class CheckedFile {
         try {
             try (var channel = Disk.openForWriting(draft)) {
                 channel.truncate(0);
-                Disk.write(channel, 0, encode(content));
+                Disk.write(channel, 0, encode(content, version));
                 Disk.syncOnce(() -> channel.force(true));
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
             known = content;
+            knownVersion = version;
             Disk.syncOnce(() -> Disk.syncDirectory(directory()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
@@ -81,7 +86,7 @@ public final class CheckedFile {
      * leave the file damaged, so it suits only content of which there is a second copy.
      */
     public synchronized void overwrite(byte[] content) {
-        byte[] bytes = encode(content);
+        byte[] bytes = encode(content, version);
         try {
             if (!Files.exists(file) || Files.size(file) != bytes.length) {
                 write(content);
@@ -90,6 +95,7 @@ public final class CheckedFile {
             try (var channel = Disk.openForWriting(file)) {
                 Disk.write(channel, 0, bytes);
                 known = content;
+                knownVersion = version;
                 Disk.syncOnce(() -> channel.force(false));
             }
         } catch (IOException e) {
@@ -112,7 +118,7 @@ public final class CheckedFile {
         byte[] expected = known;
         if (expected == null) return Optional.empty();
         try {
-            if (holds(encode(expected))) return Optional.empty();
+            if (holds(encode(expected, knownVersion))) return Optional.empty();
             new Quarantine(directory()).copy(file, 0, Long.MAX_VALUE);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot check " + file, e);
@@ -136,7 +142,7 @@ public final class CheckedFile {
         }
     }
 
-    private byte[] encode(byte[] content) {
+    private static byte[] encode(byte[] content, int version) {
         byte[] bytes = ByteBuffer.allocate(HEADER_BYTES + content.length)
                 .putInt(0)
                 .putInt(version)

@@ -58,7 +58,8 @@ public final class Hardware implements DiskHealth, InstantSource {
                 given.rollbackTolerance(),
                 given.electionTimeout(),
                 given.diskStallLimit(),
-                given.checkpointInterval());
+                given.checkpointInterval(),
+ given.seals());
         return config.withSize(size).withConsensus(mounted).withClock(this);
     }
 

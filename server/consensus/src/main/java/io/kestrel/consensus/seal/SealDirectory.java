@@ -1,0 +1,112 @@
+package io.kestrel.consensus.seal;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where a machine keeps its seals, one for each node of each history. */
+public record SealDirectory(Path path) {
+    private static final String SUFFIX = ".seal";
+    private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
+
+    /** The one that systemd gives a service, or else one for this user in shared memory. */
+    public static SealDirectory usual() {
+        String given = System.getenv("RUNTIME_DIRECTORY");
+        return new SealDirectory(
+                given != null && !given.isEmpty()
+                        ? Path.of(given.split(":")[0])
+                        : Path.of("/dev/shm", "kestrel-" + System.getProperty("user.name")));
+    }
+
+    /** The seals of this data folder. Removing one is always safe, and is what a reboot does. */
+    public List<Path> sealsOf(Path dataFolder) {
+        return find(seal -> seal.folder().equals(nameOf(dataFolder)));
+    }
+
+    public void removeSealsOf(Path dataFolder) {
+        sealsOf(dataFolder).forEach(SealDirectory::remove);
+    }
+
+    /** Not by the folder, so that a process which runs this node from any other removes this one's seal. */
+    Path fileOf(UUID history, String node) {
+        return path.resolve(node + "-" + history + SUFFIX);
+    }
+
+    /** Makes it if need be. Returns why it cannot be relied on, or null if it can. */
+    @Nullable
+    String prepare() {
+        try {
+            Files.createDirectories(
+                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            // On a disk, it could be rolled back together with the data.
+            if (!IN_MEMORY.contains(Files.getFileStore(path).type())) return "it is not in memory (tmpfs)";
+            PosixFileAttributes found = Files.readAttributes(path, PosixFileAttributes.class, NOFOLLOW_LINKS);
+            boolean ours = found.isDirectory()
+                    && found.owner().equals(Files.getOwner(Path.of("/proc/self")))
+                    && !found.permissions().contains(PosixFilePermission.GROUP_WRITE)
+                    && !found.permissions().contains(PosixFilePermission.OTHERS_WRITE);
+            if (!ours) return "another user can write to it";
+            find(seal -> Files.notExists(Path.of(seal.folder()))).forEach(SealDirectory::remove);
+            return null;
+        } catch (IOException | UncheckedIOException | UnsupportedOperationException e) {
+            return e.toString();
+        }
+    }
+
+    static String nameOf(Path dataFolder) {
+        return Path.of(dataFolder.toString()).toAbsolutePath().normalize().toString();
+    }
+
+    /** Mount ids are left out, since systemd and containers mount the folder afresh for each process. */
+    static String whereabouts(Path dataFolder) throws IOException {
+        String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        BasicFileAttributes folder = Files.readAttributes(dataFolder, BasicFileAttributes.class);
+        BasicFileAttributes log = Files.readAttributes(dataFolder.resolve("log"), BasicFileAttributes.class);
+        // Inode numbers are used again. A file system that keeps no time of creation gives the last change instead.
+        Object created = folder.creationTime().equals(folder.lastModifiedTime()) ? "" : folder.creationTime();
+        return "%s %s %s %s".formatted(boot, folder.fileKey(), log.fileKey(), created);
+    }
+
+    /** Null if it is missing or damaged. */
+    static @Nullable Seal read(Path file) {
+        try {
+            return Seal.parse(Files.readAllBytes(file));
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    static void remove(Path file) {
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot remove the seal " + file, e);
+        }
+    }
+
+    private List<Path> find(Predicate<Seal> test) {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.filter(file -> file.toString().endsWith(SUFFIX))
+                    .filter(file -> read(file) instanceof Seal seal && test.test(seal))
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + path, e);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.kestrel.consensus.seal;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.log.SegmentLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one process's {@link Seal}: rejoin rule 6. Whatever goes wrong here, the seal is removed, and the next start is
+ * treated like one after a reboot. Only failing to remove it is an error.
+ */
+public final class Sealer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
+
+    private final SealDirectory directory;
+    private final Path dataFolder;
+    private final String folderName;
+    private @Nullable Path file;
+    private String whereabouts = "";
+    private Vote vote = Vote.NONE;
+    private LogPoint lastEntry = LogPoint.START;
+    private LogPoint inherited = LogPoint.START;
+    private boolean confirmed;
+    private @Nullable FileChannel channel;
+    private volatile String state = "none yet";
+
+    public Sealer(SealDirectory directory, Path dataFolder) {
+        this.directory = directory;
+        this.dataFolder = dataFolder;
+        folderName = SealDirectory.nameOf(dataFolder);
+    }
+
+    /**
+     * Must come before this process promises anything. If the last one's seal proves the disk, this carries the seal on,
+     * and returns where the log ended when it was last confirmed. Otherwise it removes the seal: a process that may have an
+     * old disk must leave nothing that would bless it at the next start.
+     */
+    public synchronized @Nullable LogPoint start(Identity identity, Vote storedVote, SegmentLog log) {
+        vote = storedVote;
+        lastEntry = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
+        Path own = directory.fileOf(identity.history(), identity.node());
+        String unusable = prepare();
+        if (unusable != null) {
+            if (Files.isWritable(own)) SealDirectory.remove(own);
+            giveUp(unusable);
+            return null;
+        }
+        file = own;
+        Seal found = SealDirectory.read(own);
+        String doubt = found == null ? null : doubtAbout(found, identity, log);
+        if (found == null || doubt != null) {
+            SealDirectory.remove(own);
+            if (doubt != null) LOG.warn("{} counts as restarted on an old disk, because {}.", identity.node(), doubt);
+            return null;
+        }
+        inherited = found.sealedAt();
+        open(own);
+        return inherited;
+    }
+
+    /** Comes after the vote is synced, and before it leaves. */
+    public synchronized void onVoteStored(Vote stored) {
+        vote = stored;
+        write();
+    }
+
+    /** Comes after an append is synced and before it is acknowledged, but before a truncation. */
+    public synchronized void onLogEndsAt(LogPoint last) {
+        lastEntry = last;
+        write();
+    }
+
+    public synchronized void onConfirmed() {
+        confirmed = true;
+        if (channel == null && file != null) open(file);
+        else write();
+    }
+
+    /** For an operator: whether a restart of this process would count at once. */
+    public String state() {
+        return state;
+    }
+
+    /** The seal stays. Nothing may be promised after this. */
+    @Override
+    public synchronized void close() {
+        file = null;
+        closeChannel();
+    }
+
+    private @Nullable String prepare() {
+        if (directory.prepare() instanceof String problem) return problem;
+        try {
+            whereabouts = SealDirectory.whereabouts(dataFolder);
+            return null;
+        } catch (IOException e) {
+            return e.toString();
+        }
+    }
+
+    private @Nullable String doubtAbout(Seal seal, Identity identity, SegmentLog log) {
+        if (identity.lostData()) return "it has lost data";
+        if (!seal.folder().equals(folderName) || !seal.whereabouts().equals(whereabouts))
+            return "its folder is not the one that it last ran on";
+        if (seal.votedTerm() > vote.term() || seal.floor().isAfter(vote.floor()))
+            return "its disk lacks its last vote";
+        LogPoint promised = seal.lastEntry();
+        return promised.index() <= log.lastIndex() && log.termAt(promised.index()) == promised.term()
+                ? null
+                : "its disk lacks entry " + promised.index() + ", which it had stored";
+    }
+
+    /** Always a new file, so that no process that came before can still write to it. */
+    private void open(Path own) {
+        Path draft = own.resolveSibling(own.getFileName() + ".new");
+        try {
+            Files.deleteIfExists(draft);
+            channel = FileChannel.open(draft, CREATE_NEW, WRITE);
+            writeTo(channel);
+            Files.move(draft, own, StandardCopyOption.ATOMIC_MOVE);
+            state = "kept in " + directory.path();
+        } catch (IOException e) {
+            giveUp(e.toString());
+        }
+    }
+
+    private void write() {
+        try {
+            if (channel != null) writeTo(channel);
+        } catch (IOException e) {
+            giveUp(e.toString());
+        }
+    }
+
+    /** One small write to memory, which no signal can tear. */
+    private void writeTo(FileChannel target) throws IOException {
+        // Only a confirmed process knows that the node has not run elsewhere since.
+        LogPoint sealedAt = confirmed ? lastEntry : inherited;
+        ByteBuffer bytes = ByteBuffer.wrap(
+                new Seal(folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt).toBytes());
+        while (bytes.hasRemaining()) target.write(bytes, bytes.position());
+    }
+
+    private void giveUp(String problem) {
+        if (file != null) SealDirectory.remove(file);
+        close();
+        state = "cannot be kept in " + directory.path() + ": " + problem;
+        LOG.warn("The seal {}. Every restart will count as a reboot. Name a folder in memory with --seal-dir.", state);
+    }
+
+    private void closeChannel() {
+        try {
+            if (channel != null) channel.close();
+        } catch (IOException _) {
+            // All that was written is in the file already.
+        }
+        channel = null;
+    }
+}
