@@ -289,6 +289,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("standing", context.self().standing().name().toLowerCase(Locale.ROOT));
         details.put("seal", context.sealer().state());
+        details.put("floorIndex", context.self().incarnation().floor().index());
         details.put("disk", context.self().health().name().toLowerCase(Locale.ROOT));
         details.put(
                 "rollbackTolerance",

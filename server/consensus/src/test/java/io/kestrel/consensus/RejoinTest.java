@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** In plain Raft, the first three of these lose an acknowledged event. */
 @Tag("slow")
@@ -20,9 +20,10 @@ class RejoinTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aForgetfulNodeAndAStaleOneElectNobody(boolean wiped) {
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void aForgetfulNodeAndAStaleOneElectNobody(boolean wiped, boolean keepsSeals) {
         try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.keepsSeals = keepsSeals;
             cluster.commit("a");
             TestNode witness = cluster.leader();
             TestNode forgetful = cluster.others(witness).getFirst();

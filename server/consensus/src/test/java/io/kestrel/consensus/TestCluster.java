@@ -29,6 +29,9 @@ final class TestCluster implements AutoCloseable {
     final Wires wires = new Wires();
     final List<TestNode> nodes = new ArrayList<>();
     UnaryOperator<ConsensusOptions> tuning = UnaryOperator.identity();
+    /** Otherwise every start is like one after a reboot, which leaves the rejoin rules the most to do. */
+    boolean keepsSeals;
+
     private final Path directory;
     private final Map<String, String> founders = new TreeMap<>();
 
@@ -42,6 +45,12 @@ final class TestCluster implements AutoCloseable {
 
     static TestCluster founded(Path directory, int voters) {
         return new TestCluster(directory, voters).startAndFound();
+    }
+
+    static TestCluster sealed(Path directory, int voters) {
+        var cluster = new TestCluster(directory, voters);
+        cluster.keepsSeals = true;
+        return cluster.startAndFound();
     }
 
     TestCluster startAndFound() {
@@ -177,6 +186,7 @@ final class TestCluster implements AutoCloseable {
     public void close() {
         running().forEach(node -> node.network().close());
         nodes.forEach(TestNode::stop);
+        nodes.forEach(TestNode::loseSeal);
         nodes.forEach(node ->
                 assertThat(node.fatal).as("fatal failures of " + node.id).isEmpty());
     }

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.seal.SealDirectory;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.folder.HistoryChange;
@@ -115,6 +116,7 @@ final class TestNode {
     private TestNode start(@Nullable HistoryChange change) {
         Member self = new Member(id, address, id + ":grpc", id + ":http", true);
         Path folder = disk.apply(directory);
+        if (!cluster.keepsSeals) loseSeal();
         Consensus.checkFolder(folder, clusterName, id);
         PeerNetwork network = PeerNetwork.open(PeerOptions.of(clusterName, self, address)
                 .withSockets(cluster.wires.socketsOf(address))
@@ -150,6 +152,11 @@ final class TestNode {
         running.consensus.close();
         running.network.close();
         running.log.close();
+    }
+
+    /** As a reboot does. */
+    void loseSeal() {
+        SealDirectory.usual().removeSealsOf(directory);
     }
 
     void wipe() {

@@ -23,11 +23,17 @@ public final class Wires {
 
     private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
     private final Set<String> blackHoles = ConcurrentHashMap.newKeySet();
+    private final Set<String> starved = ConcurrentHashMap.newKeySet();
     private final Map<String, Duration> delays = new ConcurrentHashMap<>();
 
     /** As with a broken MTU: a write by this address of more than a packet's worth hangs, and all behind it. */
     public void dropLargePacketsFrom(String address) {
         blackHoles.add(address);
+    }
+
+    /** The same, for writes to this address. */
+    public void dropLargePacketsTo(String address) {
+        starved.add(address);
     }
 
     public void cutOneWay(String from, String to) {
@@ -43,6 +49,7 @@ public final class Wires {
         delays.clear();
         cuts.clear();
         blackHoles.clear();
+        starved.clear();
     }
 
     /** Both directions are policed at the end that connects, which knows both addresses. */
@@ -101,7 +108,7 @@ public final class Wires {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
                     waitWhileCut(local, remote);
-                    waitWhile(() -> length > PACKET_BYTES && blackHoles.contains(local));
+                    waitWhile(() -> length > PACKET_BYTES && (blackHoles.contains(local) || starved.contains(remote)));
                     out.write(bytes, offset, length);
                 }
             };

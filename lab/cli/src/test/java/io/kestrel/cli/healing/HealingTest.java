@@ -99,6 +99,7 @@ class HealingTest {
     @Test
     void aStoppedClusterWithDifferentDamageOnEveryNodeLosesNothing() throws IOException {
         cluster.stopAll();
+        cluster.nodes().forEach(LocalNode::loseSeal);
         for (int i = 0; i < 3; i++) {
             var vandal = new Vandal(cluster.nodes().get(i));
             vandal.spoil(data(SALES - i));
@@ -272,7 +273,7 @@ class HealingTest {
 
     private void spoilAnUncommittedEntryAndAwaitRecovery() throws IOException {
         LocalNode hurt = cluster.leader();
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         var vandal = new Vandal(hurt);
         vandal.appendUncommitted("never committed");
         vandal.spoil("never committed");
@@ -286,6 +287,7 @@ class HealingTest {
     @Test
     void damageThatNobodyCanRepairIsReportedAndNeverServed() throws IOException {
         cluster.stopAll();
+        cluster.nodes().forEach(LocalNode::loseSeal);
         for (LocalNode node : cluster.nodes()) new Vandal(node).spoil(data(7));
         cluster.startAll();
         for (LocalNode node : cluster.nodes()) {
@@ -352,6 +354,7 @@ class HealingTest {
         assertThat(online.exitCode()).as(online.output()).isZero();
         assertThat(online.output().split(": sound")).hasSize(cluster.nodes().size() + 1);
         cluster.stopAll();
+        cluster.nodes().forEach(LocalNode::loseSeal);
         for (LocalNode node : cluster.nodes()) {
             Verified offline = verify("--data", node.dataDir().toString());
             assertThat(offline.exitCode()).as(offline.output()).isZero();

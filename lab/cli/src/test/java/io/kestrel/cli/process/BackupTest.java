@@ -60,7 +60,7 @@ class BackupTest extends SecureProcessTest {
         buyers.awaitMoreSales();
         buyers.close();
         List<StoredEvent> oldLog = logOfEveryNode();
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
 
         Path again = dir.resolve("restored");
         CommandRun.of("restore", backup(), "--dir", again.toString(), "--base-port", "0")
@@ -85,7 +85,7 @@ class BackupTest extends SecureProcessTest {
                 .contains("is a backup of history " + oldHistory);
 
         // From here on it is a cluster like any other.
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         cluster.node("n1").wipe();
         cluster.startAll();
         cluster.awaitReady();
@@ -98,7 +98,7 @@ class BackupTest extends SecureProcessTest {
         committed(client().append(sale("A1", "ada")));
         backUp();
         committed(client().append(sale("A2", "ada")));
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         LocalNode n3 = cluster.node("n3");
         cluster.allBut(n3).forEach(this::restoreInto);
         assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("n3 holds its history");
@@ -139,16 +139,16 @@ class BackupTest extends SecureProcessTest {
         committed(client().append(sale("A3", "ada")));
         assertThat(n3.status().orElseThrow().history()).isNull();
 
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         restoreInto(cluster.node("n1"));
         restoreInto(cluster.node("n2"), "--through", "1");
         assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("n2", "same backup");
 
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         cluster.node("n2").wipe();
         assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("n2", "same backup");
 
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         restoreInto(cluster.node("n2"));
         startAndInit().succeeded();
         cluster.awaitReady();

@@ -56,7 +56,7 @@ class MembershipTest extends RealProcessTest {
         buyers.awaitMoreSales();
         cluster.discard(leader);
         buyers.awaitMoreSales();
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         cluster.startAll();
         buyers.awaitMoreSales();
 

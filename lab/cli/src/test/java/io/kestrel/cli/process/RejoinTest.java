@@ -1,5 +1,9 @@
 package io.kestrel.cli.process;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.common.ExitCode;
@@ -40,8 +44,9 @@ class RejoinTest extends RealProcessTest {
         audit(buyers);
     }
 
-    @Test
-    void aRolledBackFollowerRejoinsUnderLoad() {
+    @ParameterizedTest(name = "after a reboot: {0}")
+    @ValueSource(booleans = {true, false})
+    void aRolledBackFollowerRejoinsUnderLoad(boolean rebooted) {
         start(3);
         Buyers buyers = startBuyers();
         LocalNode node = cluster.followers().getFirst();
@@ -50,6 +55,7 @@ class RejoinTest extends RealProcessTest {
 
         node.kill();
         Folders.copy(old, node.dataDir());
+        if (rebooted) node.loseSeal();
         node.start();
         node.awaitReady();
         buyers.awaitMoreSales();
@@ -57,25 +63,27 @@ class RejoinTest extends RealProcessTest {
         audit(buyers);
     }
 
-    @Test
-    void aWipedNodeCannotHelpOneThatMissedASaleToLead() {
+    @ParameterizedTest(name = "after a reboot: {0}")
+    @ValueSource(booleans = {true, false})
+    void aWipedNodeCannotHelpOneThatMissedASaleToLead(boolean rebooted) {
         start(3);
-        theOnlyOtherWitnessOfASaleLosesIt(LocalNode::wipe);
+        theOnlyOtherWitnessOfASaleLosesIt(rebooted, LocalNode::wipe);
     }
 
-    @Test
-    void aRolledBackNodeCannotHelpOneThatMissedASaleToLead() {
+    @ParameterizedTest(name = "after a reboot: {0}")
+    @ValueSource(booleans = {true, false})
+    void aRolledBackNodeCannotHelpOneThatMissedASaleToLead(boolean rebooted) {
         start(3);
         Map<LocalNode, Path> old = new HashMap<>();
         for (LocalNode node : cluster.nodes()) old.put(node, copyOfDisk(node));
-        theOnlyOtherWitnessOfASaleLosesIt(node -> Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir()));
+        theOnlyOtherWitnessOfASaleLosesIt(rebooted, node -> Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir()));
     }
 
     @Test
     void aWipedMajorityStopsAndSaysSo() {
         start(3);
         committed(client().append(sale("A1", "ada")));
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         cluster.node("n1").wipe();
         cluster.node("n2").wipe();
 
@@ -122,7 +130,7 @@ class RejoinTest extends RealProcessTest {
         start(3);
         Position sold = committed(client().append(sale("A1", "ada"))).last();
         logOfEveryNode();
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         List<LocalNode> survivors = cluster.allBut(cluster.node("n3"));
         survivors.forEach(LocalNode::start);
         nothingIsServedBy(survivors);
@@ -138,8 +146,26 @@ class RejoinTest extends RealProcessTest {
         committed(client().append(sale("A2", "bo")));
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void bothSurvivorsRestartUnderLoadBesideADeadVoter() {
+        start(3);
+        Buyers buyers = startBuyers();
+        LocalNode dead = cluster.leader();
+        dead.kill();
+
+        for (LocalNode survivor : cluster.allBut(dead)) {
+            buyers.awaitMoreSales();
+            survivor.restart();
+            survivor.awaitReady();
+        }
+        buyers.awaitMoreSales();
+
+        audit(buyers);
+    }
+
     /** With plain Raft the forgetful node and the absent one would be a majority, and would sell the seat again. */
-    private void theOnlyOtherWitnessOfASaleLosesIt(Consumer<LocalNode> loseData) {
+    private void theOnlyOtherWitnessOfASaleLosesIt(boolean rebooted, Consumer<LocalNode> loseData) {
         LocalNode leader = cluster.leader();
         LocalNode witness = cluster.allBut(leader).getFirst();
         LocalNode absent = cluster.allBut(leader).getLast();
@@ -149,6 +175,7 @@ class RejoinTest extends RealProcessTest {
         leader.kill();
         witness.kill();
         loseData.accept(witness);
+        if (rebooted) cluster.nodes().forEach(LocalNode::loseSeal);
         witness.start();
         absent.start();
         nothingIsServedBy(List.of(witness, absent));

@@ -20,7 +20,7 @@ class RestartTest extends RealProcessTest {
         start(voters);
         Buyers buyers = startBuyers();
 
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         cluster.startAll();
         buyers.awaitMoreSales();
 
@@ -51,6 +51,7 @@ class RestartTest extends RealProcessTest {
 
         for (Runnable outage : List.<Runnable>of(cluster::killAll, cluster::stopAll)) {
             outage.run();
+            cluster.nodes().forEach(LocalNode::loseSeal);
             cluster.startAll();
             for (LocalNode node : cluster.nodes()) {
                 assertThat(at(node).settle(sale)).isEqualTo(new Committed(first.first(), first.last(), true));

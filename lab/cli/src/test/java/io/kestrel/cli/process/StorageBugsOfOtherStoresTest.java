@@ -152,7 +152,7 @@ class StorageBugsOfOtherStoresTest extends RealProcessTest {
         Buyers buyers = startBuyers();
         buyers.awaitMoreSales();
         LocalNode damaged = cluster.leader();
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         List<Path> segments = segmentsOf(damaged);
         flipABit(segments.get(segments.size() / 2));
         Files.write(segments.getLast(), new byte[0]);

@@ -38,7 +38,7 @@ class ThirtyBillionTest extends RealProcessTest {
         wiped.wipe();
         wiped.start();
         wiped.awaitReady();
-        cluster.killAll();
+        cluster.killAllAndLoseSeals();
         cluster.startAll();
 
         Position last = Position.of(LateNode.ORIGIN + SALES);

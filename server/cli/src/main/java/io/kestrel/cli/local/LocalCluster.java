@@ -218,6 +218,12 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(LocalNode::kill);
     }
 
+    /** As a power cut does, except that the disks keep even what was not synced. */
+    public void killAllAndLoseSeals() {
+        killAll();
+        nodes.forEach(LocalNode::loseSeal);
+    }
+
     public String describe() {
         return nodes.stream().map(node -> node.id() + ": " + node.describe()).collect(Collectors.joining("\n"));
     }
@@ -225,7 +231,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills every node, detached or not. The folder stays; see {@link Folders#delete}. */
     @Override
     public void close() {
-        killAll();
+        killAllAndLoseSeals();
         claimedPorts.forEach(FreePorts::release);
         claimedPorts.clear();
     }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.local;
 
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.model.NodeStatus;
@@ -141,6 +142,11 @@ public final class LocalNode {
     public void restart() {
         kill();
         start();
+    }
+
+    /** Clears what the machine's memory knows of it, as a reboot does. Its next start must then distrust its disk. */
+    public void loseSeal() {
+        SealDirectory.usual().removeSealsOf(dataDir());
     }
 
     /** SIGSTOP. */

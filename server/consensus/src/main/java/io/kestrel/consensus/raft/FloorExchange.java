@@ -75,13 +75,17 @@ final class FloorExchange {
     private void askForFloor(String peer, LogPoint floor) {
         call(
                 new Call(peer, ConsensusServices.FLOOR),
-                floor.writeTo(new Encoder().text(peer)),
+                floor.writeTo(new Encoder().text(peer).text(network.self().id())),
                 reply -> sender.release(rejoin.onFloor(peer, Incarnation.readFrom(reply), floor, raft.voters())));
     }
 
     private CompletableFuture<byte[]> onFloorRequest(Decoder request) {
+        String self = network.self().id();
         // If two addresses lead to one node, it must not be counted twice.
-        if (!request.text().equals(network.self().id())) throw new MalformedException("this is another node");
+        if (!request.text().equals(self)) throw new MalformedException("this is " + self);
+        // A floor that no log reaches would keep this node from voting for good, so it takes none from a stranger.
+        String leader = request.text();
+        if (leader.equals(self) || addresses.of(leader) == null) throw new MalformedException("the leader is unknown");
         Incarnation before = rejoin.incarnation();
         return take(LogPoint.readFrom(request), false)
                 .thenApply(_ -> before.writeTo(new Encoder()).toBytes());

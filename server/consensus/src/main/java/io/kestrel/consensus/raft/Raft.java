@@ -332,11 +332,11 @@ public final class Raft {
     /**
      * Blocks, and says whether the floor is on disk.
      *
-     * @param committed otherwise it is taken only if this node has heard of no later term, as an entry would be
+     * @param committed otherwise it is taken only in its own term, as an entry would be
      */
     boolean takeFloor(LogPoint floor, boolean committed) {
         // Under the lock, so that every vote either comes first and raises the term, or sees the floor.
-        return node.lockedIf(() -> !stopping && (committed || term() <= floor.term()), () -> {
+        return node.lockedIf(() -> !stopping && (committed || term() == floor.term()), () -> {
                     if (term() < floor.term()) node.becomeFollower(floor.term(), "a later term has entries");
                     rejoin.raiseFloor(floor);
                 })

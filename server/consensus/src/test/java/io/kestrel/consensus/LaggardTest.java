@@ -1,0 +1,141 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.folder.DataFolder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A voter that would need hours to catch up. Here the backlog simply never reaches it, while small messages do. */
+class LaggardTest {
+    private static final String[] BACKLOG =
+            IntStream.range(0, 30).mapToObj(i -> "e" + i).toArray(String[]::new);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aColdStartCommitsWhileAWipedVoterHasNothing(int voters) {
+        try (var cluster = TestCluster.founded(directory, voters)) {
+            cluster.commit(BACKLOG);
+            List<TestNode> laggards = cluster.others(cluster.leader()).subList(0, voters / 2);
+            cluster.nodes.forEach(TestNode::kill);
+            laggards.forEach(laggard -> wipeAndStarve(cluster, laggard));
+
+            cluster.nodes.forEach(TestNode::start);
+            cluster.commit("sold");
+
+            for (TestNode laggard : laggards) {
+                SealTest.awaitStanding(cluster, laggard, "catching_up");
+                assertThat(laggard.log().lastIndex()).isZero();
+                assertThat(laggard.consensus().confirmed()).isFalse();
+            }
+            cluster.wires.mend();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    @Test
+    void aFollowerRebootsWhileTheOtherRefills() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            List<TestNode> followers = cluster.others(cluster.leader());
+            TestNode laggard = followers.getFirst();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+
+            followers.getLast().kill();
+            followers.getLast().start();
+
+            cluster.commit("sold");
+            assertThat(laggard.log().lastIndex()).isZero();
+        }
+    }
+
+    @Test
+    void theLeaderDiesAndTheLaggardGoesOnCatchingUp() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            TestNode whole = cluster.others(leader).getLast();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+
+            leader.kill();
+            cluster.await("an election", () -> whole.raft().leadingTerm() > 0);
+            cluster.wires.mend();
+
+            cluster.commit("sold");
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    @Test
+    void theFloorIsOnDiskAndOutlastsARestart() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            long term = cluster.leader().consensus().term();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+            // It goes first, so that it casts no vote from which it could take the term.
+            laggard.kill();
+            cluster.nodes.forEach(TestNode::kill);
+
+            var floor = DataFolder.inspect(laggard.directory, "test", laggard.id).bootVote().floor();
+            laggard.start();
+
+            assertThat(floor.index()).isGreaterThan(BACKLOG.length);
+            cluster.await("its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
+            assertThat(laggard.consensus().term()).isEqualTo(term);
+            assertThat(laggard.consensus().details()).containsEntry("floorIndex", floor.index());
+        }
+    }
+
+    /** The laggard is trusted and empty, and the other seems to have its own disk. Only the floor says otherwise. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aLaggardVotesForNoLogThatEndsBeforeItsFloor() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode leader = cluster.leader();
+            TestNode moved = cluster.others(leader).getFirst();
+            TestNode laggard = cluster.others(leader).getLast();
+            SealTest.onAnotherMachine(cluster, moved, directory, _ -> {
+                wipeAndStarve(cluster, laggard);
+                SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+                cluster.commit("sold");
+                leader.kill();
+            });
+
+            SealTest.awaitStanding(cluster, moved.start(), "sealed");
+
+            SealTest.assertNoneIsElected(cluster, List.of(moved, laggard));
+            cluster.wires.mend();
+            leader.start();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    private static void wipeAndStarve(TestCluster cluster, TestNode node) {
+        node.wipe();
+        cluster.wires.dropLargePacketsTo(node.address);
+    }
+
+    private static String[] backlogAnd(String name) {
+        return Stream.concat(Stream.of(BACKLOG), Stream.of(name)).toArray(String[]::new);
+    }
+}
