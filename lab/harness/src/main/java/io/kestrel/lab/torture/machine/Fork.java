@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture.machine;
 
+import java.util.Map;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
@@ -28,7 +29,7 @@ public record Fork(long afterIndex, long term) {
             List<LogEntry> forged = fork.entriesOf(log);
             log.truncateAfter(fork.afterIndex);
             log.append(forged);
-            var applied = new Checkpoint(log.lastIndex(), fork.term, real.voters(), real.addresses());
+            var applied = new Checkpoint(log.lastIndex(), fork.term, real.voters(), real.addresses(), Map.of());
             folder.saveCheckpoint(applied);
             folder.saveCheckpoint(applied);
             Folders.delete(dataFolder.resolve("index"));
