@@ -37,7 +37,8 @@ public record ConsensusOptions(
                 OptionalInt.empty(),
                 Duration.ofMillis(600),
                 Duration.ofSeconds(2),
-                Duration.ofSeconds(1), SealDirectory.usual());
+                Duration.ofSeconds(1),
+                SealDirectory.usual());
     }
 
     public ConsensusOptions withRollbackTolerance(int disks) {
@@ -46,18 +47,22 @@ public record ConsensusOptions(
     }
 
     public ConsensusOptions withElectionTimeout(Duration timeout) {
-        return new ConsensusOptions(directory, voters, rollbackTolerance, timeout, diskStallLimit, checkpointInterval, seals);
+        return new ConsensusOptions(
+                directory, voters, rollbackTolerance, timeout, diskStallLimit, checkpointInterval, seals);
     }
 
     public ConsensusOptions withDiskStallLimit(Duration limit) {
-        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, limit, checkpointInterval, seals);
+        return new ConsensusOptions(
+                directory, voters, rollbackTolerance, electionTimeout, limit, checkpointInterval, seals);
     }
 
     public ConsensusOptions withCheckpointInterval(Duration interval) {
-        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval, seals);
+        return new ConsensusOptions(
+                directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval, seals);
     }
 
     public ConsensusOptions withSeals(SealDirectory place) {
-        return new ConsensusOptions(directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, checkpointInterval, place);
+        return new ConsensusOptions(
+                directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, checkpointInterval, place);
     }
 }

@@ -1,8 +1,8 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.StallTimer;
 import io.kestrel.consensus.core.VoterCore;
-import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.AgreedFormat;
@@ -10,6 +10,8 @@ import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.RaftHost;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.read.DamagedLogException;
 import java.time.Duration;
@@ -43,6 +45,7 @@ final class ConsensusTicker implements RaftHost {
     private final HistorySearch historySearch;
     private final Checkpointer checkpointer;
     private final FormatUpgrade formatUpgrade;
+    private final StallTimer committing = new StallTimer();
     private final Thread thread;
     private final AtomicBoolean failed = new AtomicBoolean();
     private volatile @Nullable CommitListener listener;
@@ -50,6 +53,7 @@ final class ConsensusTicker implements RaftHost {
     private volatile @Nullable Membership membership;
     private volatile @Nullable String trouble;
     private volatile long leaderSeenTerm;
+    private volatile @Nullable LogPoint stuckEntry;
     private volatile boolean historySaved;
     private volatile boolean toleratesNoRollback = true;
     private long nextConnectNanos;
@@ -99,6 +103,12 @@ final class ConsensusTicker implements RaftHost {
 
     FormatUpgrade formatUpgrade() {
         return formatUpgrade;
+    }
+
+    /** The least that a log must reach to help with the next commit, if there has been none for long though entries wait. */
+    @Nullable
+    LogPoint stuckEntry() {
+        return stuckEntry;
     }
 
     /** Why Raft cannot start, if something is in its way. */
@@ -174,6 +184,12 @@ final class ConsensusTicker implements RaftHost {
             loggedTerm = term;
             LOG.info("{} leads term {}", context.id(), term);
         }
+        long committed = running.commitIndex();
+        long stalledNanos = committing.stalledNanos(
+                running.lastIndex() > committed, committed, context.clock().nanos());
+        stuckEntry = stalledNanos > 2 * context.options().electionTimeout().toNanos()
+                ? new LogPoint(committed + 1, running.term())
+                : null;
         if (term != 0) formatUpgrade.tick(running, term);
         if (context.clock().nanos() >= nextConnectNanos) {
             nextConnectNanos = context.clock().nanos() + CONNECT_INTERVAL_NANOS;

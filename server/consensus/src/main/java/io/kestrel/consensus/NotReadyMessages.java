@@ -1,20 +1,15 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
-import io.kestrel.consensus.rejoin.Quorum;
-import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.Member;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Tells an operator what a node that has no leader is waiting for. */
+/** Tells an operator why a node cannot serve. {@link ClusterWait} has the cases in which no node can. */
 final class NotReadyMessages {
     private NotReadyMessages() {}
 
@@ -43,45 +38,6 @@ final class NotReadyMessages {
                 .filter(voter -> !voter.equals(self) && !peers.containsKey(voter))
                 .toList();
         return silent.isEmpty() ? "" : "It cannot reach " + String.join(", ", silent) + ". ";
-    }
-
-    static String leaderless(PeerStatus own, Map<String, PeerStatus> peers, Voters voters, Quorum quorum) {
-        Map<String, PeerStatus> reports = new TreeMap<>(peers);
-        reports.put(own.id(), own);
-        for (PeerStatus peer : peers.values()) {
-            if (!peer.leader().isEmpty())
-                return "it gets no heartbeats from the leader: %s follows %s, but this node does not hear from it."
-                        .formatted(peer.id(), peer.leader());
-        }
-        Function<String, @Nullable Standing> able = voter -> {
-            PeerStatus report = reports.get(voter);
-            return report == null || report.health() == Health.STALLED ? null : report.standing();
-        };
-        if (quorum.reached(voters, able)) return "an election.";
-        List<String> away = those(voters, voter -> able.apply(voter) == null);
-        List<String> lost = those(voters, voter -> able.apply(voter) == Standing.LOST_DATA);
-        List<String> restarted = those(voters, voter -> able.apply(voter) == Standing.UNCONFIRMED);
-        int size = voters.all().size();
-        if (2 * lost.size() >= size) {
-            return ("%s of %d voters lost data (%s), so acknowledged events may be gone and the cluster has stopped. Bring back "
-                            + "their disks or restore a backup. To go on with what is left, and accept any loss, see "
-                            + "docs/membership.md and `kestrel member vouch --connect NODE`.")
-                    .formatted(lost.size(), size, String.join(", ", lost));
-        }
-        String waiting = away.isEmpty()
-                ? "more trusted voters."
-                : "%s, which cannot be reached or cannot write.".formatted(String.join(", ", away));
-        if (2 * away.size() >= size) return "it needs a majority of the voters. It is waiting for " + waiting;
-        return waiting
-                + (lost.isEmpty()
-                        ? ""
-                        : " %s lost data, and will count again after catching up.".formatted(String.join(", ", lost)))
-                + (restarted.isEmpty()
-                        ? ""
-                        : " %s restarted, and an old copy of a disk would look the same."
-                                .formatted(String.join(", ", restarted)))
-                + " If a missing machine is gone for good, and a restarted node's disk is certainly its latest, run"
-                + " `kestrel member vouch --connect NODE` on that node.";
     }
 
     static String riskOfVouching(PeerStatus own, long position, Map<String, PeerStatus> peers, Voters voters) {

@@ -1,11 +1,15 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.Member;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,11 +41,22 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
             return NotReadyMessages.notAVoter(context.network().self());
         Member leader = voter.leader();
         if (leader == null)
-            return NotReadyMessages.leaderless(
-                    ticker.driver().status(), ticker.driver().peers(), voters, context.quorum());
+            return clusterWait(voters).forLeader(context.network().self().grpcAddress());
+        if (ticker.stuckEntry() instanceof LogPoint stuck
+                && clusterWait(voters).forCopies(stuck) instanceof String wait) return wait;
         if (caughtUp) return null;
         if (leader.id().equals(context.id())) return "it is applying its own log. No action is needed.";
         return "it is catching up with " + leader.id() + ". No action is needed.";
+    }
+
+    private ClusterWait clusterWait(Voters voters) {
+        Map<String, PeerStatus> statuses = new TreeMap<>(ticker.driver().peers());
+        statuses.put(context.id(), ticker.driver().status());
+        return new ClusterWait(
+                statuses,
+                status -> context.self().rejoin().judge(status.id(), status.incarnation()),
+                voters,
+                context.quorum());
     }
 
     /** Blocks until the node stops, and logs each reason that is there at two looks in a row, and each new warning. */

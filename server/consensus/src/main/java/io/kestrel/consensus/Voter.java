@@ -4,7 +4,6 @@ import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange.Command;
 import io.kestrel.consensus.core.MembershipChange.Kind;
 import io.kestrel.consensus.core.PeerStatus;
-import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.history.HistoryFence;
@@ -22,6 +21,7 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
@@ -349,6 +349,13 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                     ticker.driver().peers(),
                     voters());
             return CompletableFuture.failedFuture(InvalidRequestException.malformed("acceptLoss", risk));
+        }
+        if (!context.self().standing().trusted() && context.sealer().forgotten() instanceof String forgotten) {
+            return CompletableFuture.failedFuture(InvalidRequestException.malformed(
+                    "acceptLoss",
+                    ("%s runs on an old copy of its disk: its seal shows that %s. Nothing was changed. Bring back the other voters. "
+                                    + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
+                            .formatted(context.id(), forgotten)));
         }
         LOG.warn(
                 "An operator vouches for the disk of {}, whose standing was {}",

@@ -1,10 +1,10 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.seal.Sealer;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;

@@ -73,7 +73,8 @@ class LaggardTest {
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
 
             leader.kill();
-            cluster.await("an election", () -> whole.raft().leadingTerm() > 0);
+            cluster.await("the reason", () -> whole.waitingFor().contains(laggard.id + " must catch up first"));
+            assertThat(whole.waitingFor()).contains("bringing back " + leader.id);
             cluster.wires.mend();
 
             cluster.commit("sold");
@@ -94,13 +95,40 @@ class LaggardTest {
             laggard.kill();
             cluster.nodes.forEach(TestNode::kill);
 
-            var floor = DataFolder.inspect(laggard.directory, "test", laggard.id).bootVote().floor();
+            var floor = DataFolder.inspect(laggard.directory, "test", laggard.id)
+                    .bootVote()
+                    .floor();
             laggard.start();
 
             assertThat(floor.index()).isGreaterThan(BACKLOG.length);
-            cluster.await("its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
+            cluster.await(
+                    "its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
             assertThat(laggard.consensus().term()).isEqualTo(term);
             assertThat(laggard.consensus().details()).containsEntry("floorIndex", floor.index());
+        }
+    }
+
+    @Test
+    void acceptingALossGivesUpTheFloorToo() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            TestNode rolledBack = cluster.others(cluster.leader()).getLast();
+            Runnable rollBack = cluster.copyDisk(rolledBack);
+            rolledBack.start();
+            cluster.awaitAllConfirmed();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+            cluster.others(laggard).forEach(TestNode::kill);
+            rollBack.run();
+            rolledBack.start();
+            cluster.await("the wait", () -> rolledBack.waitingFor().contains("No safe command"));
+
+            Eventually.result(rolledBack.consensus().vouch(true));
+            List.of(rolledBack, laggard).forEach(TestNode::changeHistory);
+            cluster.wires.mend();
+
+            cluster.commit("anew");
         }
     }
 
@@ -123,6 +151,7 @@ class LaggardTest {
             SealTest.awaitStanding(cluster, moved.start(), "sealed");
 
             SealTest.assertNoneIsElected(cluster, List.of(moved, laggard));
+            assertThat(laggard.waitingFor()).startsWith(leader.id + ", which").contains("No safe command");
             cluster.wires.mend();
             leader.start();
             cluster.awaitAllConfirmed();

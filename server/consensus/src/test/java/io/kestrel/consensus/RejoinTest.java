@@ -45,9 +45,12 @@ class RejoinTest {
                     () -> assertThat(List.of(forgetful, stale)).noneMatch(TestNode::leads));
             assertThat(forgetful.consensus().confirmed()).isFalse();
 
-            cluster.await(
-                    "it to name the way out",
-                    () -> stale.waitingFor().contains("`kestrel member vouch --connect NODE`"));
+            String wayOut = wiped ? "No safe command" : "`kestrel member vouch --all --connect " + stale.id + ":grpc`";
+            cluster.await("it to name the way out", () -> stale.waitingFor().contains(wayOut));
+            if (wiped || keepsSeals) {
+                assertThatThrownBy(() -> Eventually.result(forgetful.consensus().vouch(false)))
+                        .hasMessageContaining("Nothing was changed");
+            }
 
             witness.start();
             cluster.awaitAllConfirmed();

@@ -87,7 +87,8 @@ class SealTest {
             // As a snapshot of the volume would: the folders stay the same, and the votes too.
             try (Stream<Path> files = Files.walk(copy)) {
                 for (Path file : files.filter(Files::isRegularFile).toList())
-                    Files.copy(file, node.directory.resolve(copy.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
+                    Files.copy(
+                            file, node.directory.resolve(copy.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
             }
 
             assertNeverSealed(cluster, node);
@@ -142,6 +143,7 @@ class SealTest {
             stale.start();
 
             assertNoneIsElected(cluster, List.of(moved, stale));
+            assertThat(stale.waitingFor()).contains("No safe command");
             leader.start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "sold");
@@ -172,11 +174,16 @@ class SealTest {
                 "them to hear each other",
                 () -> nodes.stream()
                         .allMatch(node -> node.consensus().details().containsKey("lastIndex")
-                                && !node.waitingFor().startsWith("a majority")));
+                                && !node.waitingFor().contains("needs a majority")));
         for (TestNode candidate : nodes) {
-            long term = nodes.stream().mapToLong(node -> node.consensus().term()).max().orElseThrow();
+            long term = nodes.stream()
+                    .mapToLong(node -> node.consensus().term())
+                    .max()
+                    .orElseThrow();
             candidate.raft().stand(term);
-            Eventually.throughout(TestCluster.A_WHILE, () -> assertThat(nodes).noneMatch(node -> node.raft().leadingTerm() > 0));
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(nodes).noneMatch(node -> node.raft().leadingTerm() > 0));
         }
     }
 

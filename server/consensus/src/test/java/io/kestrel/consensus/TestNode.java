@@ -1,6 +1,5 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.seal.SealDirectory;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.folder.HistoryChange;
@@ -9,6 +8,7 @@ import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;

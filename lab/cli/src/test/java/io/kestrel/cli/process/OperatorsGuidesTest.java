@@ -6,6 +6,7 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.process.Terminal.Job;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.model.AppendResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,10 +134,12 @@ class OperatorsGuidesTest extends RealProcessTest {
 
     private void loseAMachineForGood() throws IOException {
         stopVoters(5, 3);
+        // As if its machine had rebooted.
+        SealDirectory.usual().removeSealsOf(dir.resolve("var/lib/kestrel/n3"));
         startVoters(3);
         voter(3).awaitSaying("an old copy of a disk would look the same");
 
-        ask(membership.take("kestrel member vouch").replace("NODE", "10.0.0.3:50051"));
+        ask(membership.take("kestrel member vouch").replace("NODE", "10.0.0.1:50051"));
 
         voter(3).awaitSaying(READY);
         assertThat(ask("kestrel append SeatSold --tag seat:A2")).contains("Committed at 2");

@@ -1,9 +1,5 @@
 package io.kestrel.cli.process;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.common.ExitCode;
@@ -23,6 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that returns with an empty or old disk catches up before it votes or answers. */
 class RejoinTest extends RealProcessTest {
@@ -76,7 +76,8 @@ class RejoinTest extends RealProcessTest {
         start(3);
         Map<LocalNode, Path> old = new HashMap<>();
         for (LocalNode node : cluster.nodes()) old.put(node, copyOfDisk(node));
-        theOnlyOtherWitnessOfASaleLosesIt(rebooted, node -> Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir()));
+        theOnlyOtherWitnessOfASaleLosesIt(
+                rebooted, node -> Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir()));
     }
 
     @Test
@@ -144,6 +145,30 @@ class RejoinTest extends RealProcessTest {
         assertThat(client().append(sale("A1", "bo")))
                 .isEqualTo(new AppendResult.Conflict(new AppendResult.BrokenClause(0, sold)));
         committed(client().append(sale("A2", "bo")));
+    }
+
+    @Test
+    void afterAPowerCutThatTakesAMachineTheOneCommandInTheStatusEndsTheWait() {
+        start(3);
+        Buyers buyers = startBuyers();
+        cluster.killAllAndLoseSeals();
+        List<LocalNode> survivors = cluster.allBut(cluster.node("n3"));
+        survivors.forEach(LocalNode::start);
+        String advice = survivors
+                .getFirst()
+                .await(
+                        "giving advice",
+                        status -> String.valueOf(status.waitingFor()).contains("--all"))
+                .waitingFor();
+
+        String command = Objects.requireNonNull(advice).split("`")[1];
+        assertThat(CommandRun.of(command.substring("kestrel ".length()).split(" "))
+                        .succeeded()
+                        .out())
+                .contains("n1's disk", "n2's disk");
+
+        buyers.awaitMoreSales();
+        audit(buyers);
     }
 
     @Test

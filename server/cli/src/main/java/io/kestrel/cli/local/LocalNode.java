@@ -1,8 +1,8 @@
 package io.kestrel.cli.local;
 
-import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.model.NodeStatus;
 import java.io.File;
 import java.io.IOException;

@@ -81,6 +81,10 @@ public record NodeSpec(
         return new NodeSpec(id, dataDir, grpc, http, peer, advertisedPeer, prefix, jvmFlags, name, arguments);
     }
 
+    public NodeSpec withArguments(List<String> words) {
+        return new NodeSpec(id, dataDir, grpc, http, peer, advertisedPeer, prefix, jvmFlags, mainClass, words);
+    }
+
     public NodeSpec plusArguments(String... more) {
         return new NodeSpec(
                 id, dataDir, grpc, http, peer, advertisedPeer, prefix, jvmFlags, mainClass, plus(arguments, more));

@@ -1,11 +1,11 @@
 package io.kestrel.cli.node;
 
-import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Versions;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.model.Member;
 import io.kestrel.node.config.NodeConfig;

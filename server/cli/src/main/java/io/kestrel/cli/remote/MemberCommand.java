@@ -12,6 +12,7 @@ import io.kestrel.client.Admin;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -109,13 +110,14 @@ public final class MemberCommand {
             sortOptions = false,
             description = {
                 "Give your word that a restarted node's disk is current.",
-                "A restarted node cannot tell whether its disk is an old copy, so it waits for the others. When a machine is gone for good, this ends the wait. "
+                "After a reboot a node cannot tell whether its disk is an old copy, so it waits for the others. When a machine is gone for good, this ends the wait. "
                         + "Vouching for a disk that was restored or rolled back can lose acknowledged events."
             })
     void vouch(
             @Parameters(paramLabel = "ID", arity = "0..1", description = "Default: the one node given with --connect.")
                     @Nullable
                     String named,
+            @Option(names = "--all", description = "Every voter that is running, and does not count yet.") boolean all,
             @Option(
                             names = "--accept-loss",
                             description =
@@ -123,7 +125,13 @@ public final class MemberCommand {
                     boolean acceptLoss,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
+        if (all && (named != null || acceptLoss))
+            throw CommandFailure.invalid("--all takes no ID, and a loss is accepted for one node at a time.");
         ClusterProbe survey = ClusterProbe.of(connection);
+        if (all) {
+            done(output, vouchForAll(survey, new AdminCall(connection, output)));
+            return;
+        }
         String id = named != null ? named : theOneNodeAt(connection.addresses(), survey);
         new AdminCall(connection, output)
                 .ask(survey, id, "vouching for " + id, acceptLoss ? Admin::vouchAcceptingLoss : Admin::vouch);
@@ -134,9 +142,38 @@ public final class MemberCommand {
                         : id + "'s disk is trusted.");
     }
 
+    /** A voter that knows of a loss is passed over: the others may be enough without it. */
+    private static String vouchForAll(ClusterProbe survey, AdminCall call) {
+        List<String> doubted = withStanding(survey, "unconfirmed");
+        List<String> lost = withStanding(survey, "lost_data");
+        List<String> lines = new ArrayList<>();
+        boolean refused = false;
+        for (String id : doubted) {
+            try {
+                call.ask(survey, id, "vouching for " + id, Admin::vouch);
+                lines.add(id + "'s disk is trusted.");
+            } catch (CommandFailure refusal) {
+                lines.add(String.valueOf(refusal.getMessage()));
+                refused = true;
+            }
+        }
+        lost.forEach(id -> lines.add(id + " has lost data, so it counts only once a leader has confirmed it."));
+        if (refused) throw CommandFailure.invalid(String.join("\n", lines));
+        return lines.isEmpty() ? "Every voter that is running counts already." : String.join("\n", lines);
+    }
+
+    private static List<String> withStanding(ClusterProbe survey, String standing) {
+        return survey.voters().stream()
+                .flatMap(voter -> survey.statusOf(voter.id()).stream())
+                .filter(status -> standing.equals(status.details().get("standing")))
+                .map(NodeStatus::node)
+                .toList();
+    }
+
     private static String theOneNodeAt(List<String> addresses, ClusterProbe survey) {
         if (addresses.size() != 1)
-            throw CommandFailure.invalid("Say which node you vouch for, as in 'kestrel member vouch n2'.");
+            throw CommandFailure.invalid(
+                    "Say which node you vouch for, as in 'kestrel member vouch n2', or use --all.");
         // A survey learns of other nodes only from this one, so it has answered.
         return survey.answers()
                 .getOrDefault(addresses.getFirst(), Optional.empty())

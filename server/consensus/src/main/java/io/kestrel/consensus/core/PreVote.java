@@ -1,7 +1,7 @@
 package io.kestrel.consensus.core;
 
-import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Rejoin;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,13 +1,13 @@
 package io.kestrel.consensus.core;
 
 /** Measures for how long work has waited while nothing got done. */
-final class StallTimer {
+public final class StallTimer {
     private boolean waited;
     private long lastProgress;
     private long sinceNanos;
 
     /** @param progress any number that changes when work gets done */
-    long stalledNanos(boolean workWaits, long progress, long nowNanos) {
+    public long stalledNanos(boolean workWaits, long progress, long nowNanos) {
         if (!waited || !workWaits || progress != lastProgress) sinceNanos = nowNanos;
         waited = workWaits;
         lastProgress = progress;

@@ -1,11 +1,11 @@
 package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.rejoin.LogPoint;
-import java.util.TreeMap;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * An entry that was applied and synced, and what Raft would have learnt from the log up to there.

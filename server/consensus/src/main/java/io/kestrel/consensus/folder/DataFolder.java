@@ -200,9 +200,17 @@ public final class DataFolder {
 
     public Vote bootVote() {
         return voteFiles.stream()
-                .flatMap(stored -> Stream.ofNullable(stored.content()))
+                .flatMap(stored -> Stream.ofNullable(voteIn(stored)))
                 .max(Comparator.comparingLong(Vote::term).thenComparing(Vote::floor))
                 .orElse(Vote.NONE);
+    }
+
+    /** A floor from before an accepted loss may name an entry that was given up, and that no candidate will ever hold. */
+    private @Nullable Vote voteIn(StoredFile<Vote> stored) {
+        Vote vote = stored.content();
+        boolean earlier =
+                stored.owner() instanceof Identity owner && !owner.history().equals(history());
+        return vote != null && earlier ? new Vote(vote.term(), vote.candidate()) : vote;
     }
 
     public Checkpoint bootCheckpoint() {

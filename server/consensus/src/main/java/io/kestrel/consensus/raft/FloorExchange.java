@@ -53,7 +53,9 @@ final class FloorExchange {
         network.serveWithinHistory(ConsensusServices.COMMITTED_BARRIER, request -> {
             LogPoint barrier = rejoin.committedBarrierOf(new Decoder(request).number());
             return CompletableFuture.completedFuture(
-                    barrier == null ? new byte[0] : barrier.writeTo(new Encoder()).toBytes());
+                    barrier == null
+                            ? new byte[0]
+                            : barrier.writeTo(new Encoder()).toBytes());
         });
     }
 

@@ -1,7 +1,5 @@
 package io.kestrel.consensus.raft;
 
-import java.util.function.BiConsumer;
-import io.kestrel.consensus.seal.Sealer;
 import static io.kestrel.model.Invariants.check;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
@@ -11,10 +9,12 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -95,15 +95,20 @@ public final class Raft {
         knownVoters = new KnownVoters(firstConfiguration, firstVoters);
         durability = new DurableIndexTracker(log, new LogPoint(checkpoint.index(), checkpoint.term()));
         damage = new DamagePolicy(this::isApplying, () -> stopping);
-        LogAdapter storage =
-                new LogAdapter(log, raftHost.sealer(), this::onBarrierStored, durability, damage, this::onFlushed, this::onFatal);
+        LogAdapter storage = new LogAdapter(
+                log, raftHost.sealer(), this::onBarrierStored, durability, damage, this::onFlushed, this::onFatal);
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         storage.readAfter(checkpoint);
         rejoin.raiseFloor(folder.bootVote().floor());
         if (raftHost.sealer().start(identity, folder.bootVote(), log) instanceof LogPoint sealedAt)
             rejoin.onSealMatched(sealedAt);
         votes = new VoteAdapter(
-                folder, raftHost.sealer(), log.termAt(log.lastIndex()), EntryCodec.peer(id), this::beginCampaign, this::onFatal);
+                folder,
+                raftHost.sealer(),
+                log.termAt(log.lastIndex()),
+                EntryCodec.peer(id),
+                this::beginCampaign,
+                this::onFatal);
         rejoin.onStart(votes.getTerm());
         applier = new RaftStateMachine(listener, checkpoint.index(), durability, rejoin, raftHost, this::onFatal);
         sender = new RaftSender(this, network, addresses, pool);

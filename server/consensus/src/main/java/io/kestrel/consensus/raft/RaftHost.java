@@ -1,6 +1,7 @@
 package io.kestrel.consensus.raft;
 
 import io.kestrel.consensus.seal.Sealer;
+
 /** What Raft needs from the node around it. No method may block. */
 public interface RaftHost {
     AgreedFormat format();

@@ -1,6 +1,5 @@
 package io.kestrel.consensus.raft;
 
-import io.kestrel.consensus.rejoin.LogPoint;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -18,6 +17,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;

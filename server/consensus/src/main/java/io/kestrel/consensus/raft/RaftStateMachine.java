@@ -1,6 +1,5 @@
 package io.kestrel.consensus.raft;
 
-import io.kestrel.consensus.rejoin.LogPoint;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -9,6 +8,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.log.batch.EntryFormat;
 import java.util.Comparator;

@@ -1,18 +1,18 @@
 package io.kestrel.consensus.raft;
 
-import java.util.function.UnaryOperator;
-import io.kestrel.consensus.rejoin.LogPoint;
-import io.kestrel.consensus.seal.Sealer;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.io.Disk;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * JRaft's term and vote. Only a vote or a floor is written: a higher term alone is no promise, and one in which this node has
@@ -29,7 +29,13 @@ final class VoteAdapter implements RaftMetaStorage {
     private Vote stored;
 
     /** @param mayStand is asked before this node votes for itself, and so before any request for a vote leaves */
-    VoteAdapter(DataFolder folder, Sealer sealer, long lastLogTerm, PeerId self, LongPredicate mayStand, Consumer<Throwable> onFatal) {
+    VoteAdapter(
+            DataFolder folder,
+            Sealer sealer,
+            long lastLogTerm,
+            PeerId self,
+            LongPredicate mayStand,
+            Consumer<Throwable> onFatal) {
         this.folder = folder;
         this.sealer = sealer;
         this.self = self;

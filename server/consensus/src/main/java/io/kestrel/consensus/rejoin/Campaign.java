@@ -88,7 +88,8 @@ public final class Campaign<R> {
      */
     public @Nullable Standing worth(String peer, Incarnation incarnation) {
         Long known = roster.get(peer);
-        boolean counts = incarnation.standing().isAtLeast(Standing.VOUCHED) || (known != null && known == incarnation.boot());
+        boolean counts =
+                incarnation.standing().isAtLeast(Standing.VOUCHED) || (known != null && known == incarnation.boot());
         return counts ? starts.judge(peer, incarnation) : null;
     }
 

@@ -1,17 +1,15 @@
 package io.kestrel.consensus.rejoin;
 
-import java.util.concurrent.TimeUnit;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

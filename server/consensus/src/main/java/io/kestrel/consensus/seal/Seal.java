@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param whereabouts names the machine's boot and the folder's own files, which a copy does not share
  * @param sealedAt where the log ended when a process here was last confirmed
  */
-record Seal(
-        String folder, String whereabouts, long votedTerm, LogPoint floor, LogPoint lastEntry, LogPoint sealedAt) {
+record Seal(String folder, String whereabouts, long votedTerm, LogPoint floor, LogPoint lastEntry, LogPoint sealedAt) {
     private static final long FORMAT_VERSION = 1;
 
     /** Always as many for one folder, so that one write replaces the whole. */

@@ -73,7 +73,8 @@ public record SealDirectory(Path path) {
 
     /** Mount ids are left out, since systemd and containers mount the folder afresh for each process. */
     static String whereabouts(Path dataFolder) throws IOException {
-        String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        String boot =
+                Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
         BasicFileAttributes folder = Files.readAttributes(dataFolder, BasicFileAttributes.class);
         BasicFileAttributes log = Files.readAttributes(dataFolder.resolve("log"), BasicFileAttributes.class);
         // Inode numbers are used again. A file system that keeps no time of creation gives the last change instead.

@@ -35,6 +35,7 @@ public final class Sealer implements AutoCloseable {
     private boolean confirmed;
     private @Nullable FileChannel channel;
     private volatile String state = "none yet";
+    private volatile @Nullable String forgotten;
 
     public Sealer(SealDirectory directory, Path dataFolder) {
         this.directory = directory;
@@ -59,7 +60,8 @@ public final class Sealer implements AutoCloseable {
         }
         file = own;
         Seal found = SealDirectory.read(own);
-        String doubt = found == null ? null : doubtAbout(found, identity, log);
+        forgotten = found == null ? null : forgottenSince(found, log);
+        String doubt = found == null ? null : forgotten != null ? forgotten : doubtAbout(found, identity);
         if (found == null || doubt != null) {
             SealDirectory.remove(own);
             if (doubt != null) LOG.warn("{} counts as restarted on an old disk, because {}.", identity.node(), doubt);
@@ -88,6 +90,11 @@ public final class Sealer implements AutoCloseable {
         else write();
     }
 
+    /** What the disk has forgotten, if the seal that this process found proves it to be an old one. */
+    public @Nullable String forgotten() {
+        return forgotten;
+    }
+
     /** For an operator: whether a restart of this process would count at once. */
     public String state() {
         return state;
@@ -110,12 +117,14 @@ public final class Sealer implements AutoCloseable {
         }
     }
 
-    private @Nullable String doubtAbout(Seal seal, Identity identity, SegmentLog log) {
+    private @Nullable String doubtAbout(Seal seal, Identity identity) {
         if (identity.lostData()) return "it has lost data";
-        if (!seal.folder().equals(folderName) || !seal.whereabouts().equals(whereabouts))
-            return "its folder is not the one that it last ran on";
-        if (seal.votedTerm() > vote.term() || seal.floor().isAfter(vote.floor()))
-            return "its disk lacks its last vote";
+        boolean same = seal.folder().equals(folderName) && seal.whereabouts().equals(whereabouts);
+        return same ? null : "its folder is not the one that it last ran on";
+    }
+
+    private @Nullable String forgottenSince(Seal seal, SegmentLog log) {
+        if (seal.votedTerm() > vote.term() || seal.floor().isAfter(vote.floor())) return "its disk lacks its last vote";
         LogPoint promised = seal.lastEntry();
         return promised.index() <= log.lastIndex() && log.termAt(promised.index()) == promised.term()
                 ? null

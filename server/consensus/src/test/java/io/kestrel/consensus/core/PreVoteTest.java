@@ -1,11 +1,11 @@
 package io.kestrel.consensus.core;
 
-import io.kestrel.consensus.rejoin.Rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.List;
@@ -35,7 +35,8 @@ class PreVoteTest {
 
     /** How long the first of these waits before it stands, or -1 if it never does. */
     private static long waitOf(PeerStatus own, PeerStatus... peers) {
-        PreVote preVote = new PreVote(Quorum.LARGEST_MINORITY, new Rejoin<>(own.id(), own.incarnation(), Quorum.LARGEST_MINORITY), TIMEOUT);
+        PreVote preVote = new PreVote(
+                Quorum.LARGEST_MINORITY, new Rejoin<>(own.id(), own.incarnation(), Quorum.LARGEST_MINORITY), TIMEOUT);
         Map<String, PeerStatus> byId = Stream.of(peers).collect(Collectors.toMap(PeerStatus::id, peer -> peer));
         long start = 77;
         return LongStream.iterate(0, wait -> wait < 10 * TIMEOUT, wait -> wait + TIMEOUT / 60)

@@ -113,7 +113,8 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
         files.saveIdentity(new Identity(cluster, node, Identity.Stage.FOUNDER, history, founders, false));
         files.saveVote(new Vote(TERM, node));
         try (SegmentLog log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults())) {
-            files.saveCheckpoint(new Checkpoint(log.lastIndex(), TERM, Voters.of(founders.keySet()), Map.of(), Map.of()));
+            files.saveCheckpoint(
+                    new Checkpoint(log.lastIndex(), TERM, Voters.of(founders.keySet()), Map.of(), Map.of()));
         }
     }
 

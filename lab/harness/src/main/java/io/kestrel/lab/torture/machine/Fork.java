@@ -1,6 +1,5 @@
 package io.kestrel.lab.torture.machine;
 
-import java.util.Map;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
@@ -12,6 +11,7 @@ import io.kestrel.log.segment.LogOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Leaves a stopped voter as if it had followed another leader: from some entry on its log has a later term and other

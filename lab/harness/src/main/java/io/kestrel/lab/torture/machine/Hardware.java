@@ -59,7 +59,7 @@ public final class Hardware implements DiskHealth, InstantSource {
                 given.electionTimeout(),
                 given.diskStallLimit(),
                 given.checkpointInterval(),
- given.seals());
+                given.seals());
         return config.withSize(size).withConsensus(mounted).withClock(this);
     }
 
