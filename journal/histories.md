@@ -44,6 +44,8 @@ Only the voters that its own log names, and only while it has no leader. A node 
 so it also waits two seconds for a call from a voter of its history that it has not yet heard of. One exception remains: a founder also asks the voters
 on its command line that its history never had, since a disk from a cluster of one would otherwise be its own majority.
 
+The test of this first passed with the fix taken out: a node keeps a connection to itself, and took that for such a call.
+
 ## Two voters and a hole
 
 A hole in an uncommitted tail is given up when a majority lacks what follows it, and the node then counts as having lost data. With two voters

@@ -13,12 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that have forked, and clusters of the same name, never pass for each other. */
+@Tag("slow")
 class HistoryTest {
     private static final String[] OLD =
             IntStream.range(0, 12).mapToObj(i -> "old" + i).toArray(String[]::new);
@@ -64,6 +66,38 @@ class HistoryTest {
                     .isEqualTo(wiped.consensus().history())
                     .isNotEqualTo(old);
             cluster.assertAllHold("common", "new");
+        }
+    }
+
+    @Test
+    void nobodyLeadsANewHistoryWithLessThanItWasBegunFrom() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode complete = cluster.leader();
+            List<TestNode> rest = cluster.others(complete);
+            TestNode stale = rest.getFirst();
+            TestNode wiped = rest.getLast();
+            stale.stop();
+            cluster.commit("kept");
+            cluster.assertAllHold("kept");
+            complete.kill();
+            wiped.wipe();
+            complete.start();
+            Eventually.result(complete.consensus().vouch(true));
+            wiped.start();
+            cluster.await("it to meet the history", () -> wiped.consensus().history() != null);
+            Eventually.result(wiped.consensus().vouch(true));
+            complete.changeHistory();
+            Eventually.result(wiped.applied().historyChange);
+            complete.kill();
+            wiped.changeHistory();
+            Eventually.result(stale.start().consensus().vouch(false));
+            stale.changeHistory();
+
+            cluster.assertNobodyIsConfirmed(rest);
+            cluster.await("it to say why", () -> stale.waitingFor().contains("this history was begun from"));
+            complete.start();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("kept");
         }
     }
 

@@ -55,7 +55,8 @@ class AcceptedLossTest extends RealProcessTest {
         assertThat(kestrel("verify").endedWith(ExitCode.FAILED).out()).contains(givenUp.id() + ": NOT SOUND");
         replica.await(
                 "saying why it is not ready",
-                status -> !status.ready() && String.valueOf(status.waitingFor()).contains("they now have history"));
+                status ->
+                        !status.ready() && String.valueOf(status.waitingFor()).contains("its voters now have history"));
         assertThat(oldClient.append(sale("A2", "bo"))).isInstanceOf(AppendResult.Invalid.class);
 
         for (LocalNode node : List.of(givenUp, replica)) {

@@ -85,10 +85,7 @@ public final class HistoryFence {
         List<HistoryStatus> answers = fence.ask(
                 own, voters.all(), ASK_LIMIT_AT_START, peer -> peer.history().equals(history));
         var view = new HistoryView(own, voters, answers, List.of());
-        Optional<StartupException> refusal = fence.givenUp(view).or(() -> {
-            if (fence.foreign(view).isPresent()) LockSupport.parkNanos(GRACE.toNanos());
-            return fence.foreign(view);
-        });
+        Optional<StartupException> refusal = fence.givenUp(view).or(() -> fence.foreignAfterGrace(view));
         if (refusal.isPresent()) throw refusal.get();
     }
 
@@ -143,6 +140,13 @@ public final class HistoryFence {
         return amongVoters
                 .or(() -> view.foreignAmong(unknownVoters(), configured.size()))
                 .map(theirs -> refusal(directory, view.own().history(), network.cluster(), theirs));
+    }
+
+    private Optional<StartupException> foreignAfterGrace(HistoryView view) {
+        long start = System.nanoTime();
+        while (foreign(view).isPresent() && System.nanoTime() - start < GRACE.toNanos())
+            LockSupport.parkNanos(GRACE.toNanos() / 100);
+        return foreign(view);
     }
 
     /** Neither side can know which history is the wanted one, so the advice keeps both. */

@@ -77,12 +77,12 @@ public final class HistoryMonitor {
     /** What a node that has no leader is waiting for, if that is to do with a change of history. */
     public @Nullable String waitingFor() {
         if (acceptsLoss) {
-            return "a majority of the voters to be vouched for, so that a new history can begin. It has been told to accept a "
-                    + "loss. Run `kestrel member vouch --connect NODE` on each voter that kept its disk, and see docs/membership.md.";
+            return "it has been told to accept a loss, and a new history begins once a majority of the voters is vouched for. "
+                    + "Run `kestrel member vouch --connect NODE` on each voter that kept its disk, and see docs/membership.md.";
         }
         return lacksBase
-                ? "the voter whose log this history was begun from. Start it. If its disk is gone too, accept that loss as "
-                        + "docs/membership.md describes."
+                ? "it cannot reach the voter whose log this history was begun from. Start that one. If its disk is gone too, "
+                        + "accept that loss as docs/membership.md describes."
                 : null;
     }
 

@@ -219,12 +219,13 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null ? null : hello.history();
     }
 
-    /** The ids of the voters that have a connection open to this node, and have shown this history on it. */
+    /** The ids of the other voters that have a connection open to this node, and have shown this history on it. */
     public List<String> votersCallingWith(UUID shown) {
         return incoming.stream()
                 .flatMap(connection -> Stream.ofNullable(connection.peer()))
                 .filter(peer -> peer.member().voter() && shown.equals(peer.history()))
                 .map(peer -> peer.member().id())
+                .filter(id -> !id.equals(self().id()))
                 .toList();
     }
 

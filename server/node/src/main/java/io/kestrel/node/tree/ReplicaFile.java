@@ -113,7 +113,7 @@ public final class ReplicaFile {
                 .filter(theirs -> theirs != null && !theirs.equals(known.history))
                 .toList();
         if (others.size() <= known.voters.size() / 2) return null;
-        return "the voters of history %s, but they now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
+        return "it holds history %s, but its voters now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
                 .formatted(known.history, others.getFirst());
     }
 
