@@ -39,6 +39,11 @@ public record Selection(Query query, Position after, Position before, Mode mode,
         return new Selection(query, after, position, mode, limit);
     }
 
+    /** What is left once it has been searched as far as {@code position}, in its direction. */
+    public Selection beyond(Position position) {
+        return mode == Mode.BACKWARDS ? before(position) : after(position);
+    }
+
     /** Begins with the event at {@code position} itself, so choose the direction first. */
     public Selection startingAt(Position position) {
         if (mode != Mode.BACKWARDS) return after(Position.of(Math.max(0, position.value() - 1)));

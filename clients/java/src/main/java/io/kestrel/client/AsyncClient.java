@@ -89,6 +89,17 @@ public final class AsyncClient {
         return new Subscription(route, query, after);
     }
 
+    /**
+     * A subscription for a busy log, which makes no objects for its events. Cancel the future to end it. That completes when
+     * the client is closed, and fails if the subscription or the visitor does.
+     */
+    public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
+        Subscription subscription = new Subscription(route, query, after, visitor);
+        CompletableFuture<Void> done = subscription.forEach(never -> {});
+        done.whenComplete((closed, failure) -> subscription.close());
+        return done;
+    }
+
     public CompletableFuture<NodeStatus> status() {
         return new Admin(route, timeout).status();
     }

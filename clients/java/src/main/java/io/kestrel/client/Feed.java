@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,13 @@ final class Feed<T> {
         /** Consecutive messages as one. */
         T join(List<T> messages);
 
-        /** Also moves the point from which the next {@code open} starts. */
-        T decode(EventPage message);
+        /**
+         * Also moves the point from which the next {@code open} starts. Null if it has handed the message over by itself.
+         *
+         * @param bytes what was parsed, which is only lent
+         */
+        @Nullable
+        T decode(EventPage message, byte[] bytes, int length) throws IOException;
 
         /** False if the last message shows that its node, though alive, is being left behind. */
         boolean keepsUp();
@@ -137,16 +143,28 @@ final class Feed<T> {
         if (arrivedBytes >= AHEAD_BYTES) next.stream.pause();
     }
 
-    private void receive(Leg from, EventPage message, long bytes) {
+    private void receive(Leg from, byte[] bytes, int length) throws IOException {
+        EventPage message = source.parse(bytes, length);
         String history = message.history();
         if (!history.isEmpty() && !route.acceptHistory(history)) {
             lose(from.node, Failures.unavailable(from.node.address + " answers from another history"));
             return;
         }
         from.node.answered();
-        arrivedBytes += bytes;
         long seenBefore = route.lastSeen();
-        arrived.add(source.decode(message));
+        T decoded;
+        try {
+            decoded = source.decode(message, bytes, length);
+        } catch (IOException | RuntimeException | Error partlyHandedOver) {
+            // Carrying on elsewhere would repeat what a visitor has been shown already.
+            end(new CompletionException(partlyHandedOver));
+            return;
+        }
+        if (decoded != null) {
+            arrived.add(decoded);
+            arrivedBytes +=
+                    length + OVERHEAD_BYTES * (1L + message.matches().events().size());
+        }
         if (route.lastSeen() > seenBefore) from.node.reached = route.lastSeen();
         if (source.keepsUp()) {
             from.quietTicks = 0;
@@ -221,11 +239,7 @@ final class Feed<T> {
 
         @Override
         public void onMessage(byte[] message, int length) throws IOException {
-            EventPage page = source.parse(message, length);
-            receive(
-                    this,
-                    page,
-                    length + OVERHEAD_BYTES * (1L + page.matches().events().size()));
+            receive(this, message, length);
         }
 
         @Override

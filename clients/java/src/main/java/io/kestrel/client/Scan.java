@@ -103,12 +103,13 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         }
 
         @Override
-        public Matches decode(EventPage message) {
+        public Matches decode(EventPage message, byte[] bytes, int length) {
             Position fixed = Objects.requireNonNullElse(head, message.reach());
             head = fixed;
             route.see(fixed.value());
             Matches matches = message.matches();
             rest = WholeReads.rest(rest, matches.events(), fixed);
+            if (message.searchedTo() > 0) rest = rest.beyond(Position.of(message.searchedTo()));
             consistency = Consistency.atLeast(fixed);
             return matches;
         }

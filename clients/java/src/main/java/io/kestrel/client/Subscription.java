@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * History and then live events, in order, with no gap and no duplicate. Nothing is fetched much before it is asked for.
@@ -31,10 +32,15 @@ public final class Subscription implements AutoCloseable {
     private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
+        this(route, query, after, null);
+    }
+
+    /** @param visitor is shown the events as they arrive, in place of any delivery */
+    Subscription(Route route, Query query, Position after, @Nullable EventVisitor visitor) {
         Limits.validate(query);
         feed = new Feed<>(
                 route,
-                new Source(route, query, after),
+                new Source(route, query, after, visitor),
                 route.triesAgain() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS,
                 null);
     }
@@ -80,10 +86,12 @@ public final class Subscription implements AutoCloseable {
     private static final class Source implements Feed.Source<Delivery> {
         private final Route route;
         private final Query query;
+        private final @Nullable EventVisitor visitor;
         private Position through;
         private boolean advanced;
 
-        Source(Route route, Query query, Position after) {
+        Source(Route route, Query query, Position after, @Nullable EventVisitor visitor) {
+            this.visitor = visitor;
             this.route = route;
             this.query = query;
             this.through = after;
@@ -98,17 +106,20 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public EventPage parse(byte[] message, int length) throws IOException {
-            return EventReader.delivery(message, length);
+            return visitor == null ? EventReader.delivery(message, length) : EventReader.bareDelivery(message, length);
         }
 
         @Override
-        public Delivery decode(EventPage message) {
+        public @Nullable Delivery decode(EventPage message, byte[] bytes, int length) throws IOException {
             Delivery delivery = new Delivery(message.matches().events(), message.reach());
             advanced = delivery.through().isAfter(through);
             if (advanced) through = delivery.through();
             else route.findHead();
             route.see(delivery.through().value());
-            return delivery;
+            if (visitor == null) return delivery;
+            EventReader.visit(bytes, length, visitor);
+            visitor.through(through);
+            return null;
         }
 
         @Override

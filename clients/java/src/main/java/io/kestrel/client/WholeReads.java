@@ -81,7 +81,6 @@ final class WholeReads implements Store {
         Selection rest = selection.before().isAfter(head) ? selection.before(Position.of(head.value() + 1)) : selection;
         if (received.isEmpty()) return rest;
         if (selection.limit() != Selection.NO_LIMIT) rest = rest.limit(selection.limit() - received.size());
-        Position last = received.get(received.size() - 1).position();
-        return selection.mode() == Selection.Mode.BACKWARDS ? rest.before(last) : rest.after(last);
+        return rest.beyond(received.get(received.size() - 1).position());
     }
 }

@@ -29,6 +29,8 @@ final class FakeCluster implements AutoCloseable {
 
     volatile UUID history = UUID.randomUUID();
     volatile int pageEvents = 1000;
+    final List<Wire.Selection> scans = new CopyOnWriteArrayList<>();
+    volatile long firstScanStallsAt;
     volatile int leader;
     volatile long term = 1;
     /** Stands between a request to append and the log. A null answer is never sent. */

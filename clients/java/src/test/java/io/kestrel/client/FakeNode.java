@@ -197,6 +197,15 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     @Override
     public void scan(Wire.ScanRequest request, StreamObserver<Wire.Page> out) {
         long head = cluster.log.head();
+        cluster.scans.add(request.getSelection());
+        if (cluster.scans.size() == 1 && cluster.firstScanStallsAt > 0) {
+            streams.incrementAndGet();
+            out.onNext(Wire.Page.newBuilder()
+                    .setHead(head)
+                    .setSearchedTo(cluster.firstScanStallsAt)
+                    .build());
+            return;
+        }
         Matches all = cluster.log.select(FromWire.selection(request.getSelection()), head, Long.MAX_VALUE);
         AtomicInteger sent = new AtomicInteger();
         keepSending(out, () -> {

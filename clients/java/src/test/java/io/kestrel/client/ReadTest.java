@@ -14,9 +14,13 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.Wire;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -129,6 +133,61 @@ class ReadTest {
     }
 
     @Test
+    void aScanThatChangesNodeDoesNotSearchAgain() {
+        add(30);
+        cluster.log.add(Event.of("Rare"));
+        cluster.firstScanStallsAt = 25;
+
+        try (Scan scan = cluster.connectAndSettle().scan(Selection.events(Query.ofTypes("Rare")), Consistency.FRESH)) {
+            streamingNode().kill();
+            assertThat(scan).hasSize(1);
+        }
+
+        assertThat(cluster.scans).map(Wire.Selection::getAfter).containsExactly(0L, 25L);
+    }
+
+    @Test
+    void aVisitorIsShownEachEventOnceAlsoWhenItsNodeDies() {
+        UUID id = UUID.randomUUID();
+        cluster.log.add(
+                Event.of("Sold", "seat:A1", "fan:é").withData("80").withId(id).withMetadata(Map.of("by", "web")));
+        add(19);
+        cluster.pageEvents = 3;
+        Transcript seen = new Transcript();
+        KestrelClient client = cluster.connectAndSettle();
+        CompletableFuture<Void> done = client.async().follow(Query.ALL, Position.START, seen);
+        FakeCluster.await(() -> seen.through > 0);
+
+        streamingNode().kill();
+        add(20);
+
+        FakeCluster.await(() -> seen.through == 40);
+        assertThat(seen.events)
+                .hasSize(40)
+                .startsWith("1 Sold seat:A1 fan:é (80) " + id + " by=web")
+                .endsWith("40 E ()");
+        client.close();
+        assertThat(done).succeedsWithin(FakeCluster.PATIENCE);
+    }
+
+    @Test
+    void aVisitorThatThrowsIsNotShownTheSameEventAgain() {
+        add(3);
+        Transcript seen = new Transcript() {
+            @Override
+            public void end() {
+                super.end();
+                throw new ArithmeticException();
+            }
+        };
+
+        CompletableFuture<Void> done = cluster.connectAndSettle().async().follow(Query.ALL, Position.START, seen);
+
+        assertThatThrownBy(done.orTimeout(30, TimeUnit.SECONDS)::join).hasCauseInstanceOf(ArithmeticException.class);
+        assertThat(seen.events).hasSize(1);
+    }
+
+    @Test
     void aSubscriptionResumesWithoutGapOrDuplicateWhenItsNodeDies() {
         followWhileItsNode(FakeNode::kill);
     }
@@ -213,5 +272,51 @@ class ReadTest {
 
     private static List<Long> range(long first, long last) {
         return LongStream.rangeClosed(first, last).boxed().toList();
+    }
+
+    private static class Transcript implements EventVisitor {
+        final List<String> events = new CopyOnWriteArrayList<>();
+        volatile long through;
+        private String event = "";
+
+        @Override
+        public void begin(long position, long timestampMillis) {
+            event = Long.toString(position);
+        }
+
+        @Override
+        public void type(byte[] bytes, int offset, int length) {
+            tag(bytes, offset, length);
+        }
+
+        @Override
+        public void tag(byte[] bytes, int offset, int length) {
+            event += " " + new String(bytes, offset, length, StandardCharsets.UTF_8);
+        }
+
+        @Override
+        public void data(byte[] bytes, int offset, int length) {
+            event += " (" + new String(bytes, offset, length, StandardCharsets.UTF_8) + ")";
+        }
+
+        @Override
+        public void id(UUID id) {
+            event += " " + id;
+        }
+
+        @Override
+        public void metadata(String name, String value) {
+            event += " " + name + "=" + value;
+        }
+
+        @Override
+        public void end() {
+            events.add(event);
+        }
+
+        @Override
+        public void through(Position position) {
+            through = position.value();
+        }
     }
 }

@@ -2,7 +2,6 @@ package io.kestrel.tickets;
 
 import io.kestrel.model.Data;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,9 @@ public record Order(
     public Order {
         seats = List.copyOf(seats);
         if (seats.isEmpty()) throw new IllegalArgumentException("an order needs a seat");
-        if (seats.size() > 1 && Set.copyOf(seats).size() < seats.size())
-            throw new IllegalArgumentException("a seat is repeated in " + seats);
+        for (int i = 1; i < seats.size(); i++) {
+            if (seats.indexOf(seats.get(i)) < i) throw new IllegalArgumentException("a seat is repeated in " + seats);
+        }
         if (show.indexOf('/') >= 0) throw new IllegalArgumentException("a show's name cannot hold '/': " + show);
     }
 

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -207,6 +208,32 @@ class ExpensiveQueryTest {
                     .isEqualTo(List.copyOf(node.read(Selection.events(BOTH).after(Position.of(1)))
                             .first()
                             .events()));
+        }
+    }
+
+    @Test
+    void aLongSearchOfAScanPausesWhereItCanBeCarriedOn() {
+        Snapshot snapshot =
+                node.store().snapshot(Consistency.FRESH, ScriptedNode.caller()).join();
+        for (Selection selection :
+                List.of(Selection.events(BOTH), Selection.events(BOTH).backwards())) {
+            Subscription.PageGate atFirst = outOfTimeAtFirst();
+            Snapshot.Page first = snapshot.search(selection, new Subscription.PageGate() {
+                @Override
+                public Matches read(Supplier<Matches> page) {
+                    return atFirst.read(page);
+                }
+
+                @Override
+                public void requireOpen() {
+                    LockSupport.parkNanos(400_000_000);
+                }
+            });
+
+            List<StoredEvent> events = new ArrayList<>(first.matches().events());
+            events.addAll(snapshot.select(selection.beyond(Objects.requireNonNull(first.searchedTo())))
+                    .events());
+            assertThat(events).isEqualTo(List.copyOf(snapshot.select(selection).events()));
         }
     }
 

@@ -8,5 +8,10 @@ import io.kestrel.model.Position;
  *
  * @param reach a delivery's {@code through}, or a page's {@code head}
  * @param history may be empty, except in a stream's first message
+ * @param searchedTo a page's {@code searched_to}, or 0
  */
-public record EventPage(Matches matches, Position reach, String history) {}
+public record EventPage(Matches matches, Position reach, String history, long searchedTo) {
+    public EventPage(Matches matches, Position reach, String history) {
+        this(matches, reach, history, 0);
+    }
+}

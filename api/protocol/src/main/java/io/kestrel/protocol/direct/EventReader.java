@@ -6,6 +6,7 @@ import static io.kestrel.protocol.direct.ProtoReader.VARINT;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.FromWire;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /** Reads the events that a node sends: {@code Delivery}, {@code Page} and {@code Matches}. */
 public final class EventReader {
@@ -26,6 +28,25 @@ public final class EventReader {
     private EventReader() {}
 
     public static EventPage delivery(byte[] message, int length) throws IOException {
+        return delivery(message, length, true);
+    }
+
+    /** With its events left out, to be {@linkplain #visit visited}. */
+    public static EventPage bareDelivery(byte[] message, int length) throws IOException {
+        return delivery(message, length, false);
+    }
+
+    /** Shows the events of a delivery where they lie, and makes no objects for them. */
+    public static void visit(byte[] message, int length, PackedEvents.Fields visitor) throws IOException {
+        ProtoReader in = new ProtoReader(message, length);
+        while (in.hasMore()) {
+            int tag = in.tag();
+            if (tag == (Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED)) visitStored(in, message, visitor);
+            else in.skip(tag);
+        }
+    }
+
+    private static EventPage delivery(byte[] message, int length, boolean withEvents) throws IOException {
         ProtoReader in = new ProtoReader(message, length);
         List<StoredEvent> events = new ArrayList<>();
         long through = 0;
@@ -33,7 +54,10 @@ public final class EventReader {
         while (in.hasMore()) {
             int tag = in.tag();
             switch (tag) {
-                case Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED -> events.add(stored(in));
+                case Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED -> {
+                    if (withEvents) events.add(stored(in));
+                    else in.skip(tag);
+                }
                 case Wire.Delivery.THROUGH_FIELD_NUMBER << 3 | VARINT -> through = in.number();
                 case Wire.Delivery.HISTORY_FIELD_NUMBER << 3 | SIZED -> history = in.text();
                 default -> in.skip(tag);
@@ -46,17 +70,19 @@ public final class EventReader {
         ProtoReader in = new ProtoReader(message, length);
         Matches matches = NOTHING;
         long head = 0;
+        long searchedTo = 0;
         String history = "";
         while (in.hasMore()) {
             int tag = in.tag();
             switch (tag) {
                 case Wire.Page.HEAD_FIELD_NUMBER << 3 | VARINT -> head = in.number();
                 case Wire.Page.MATCHES_FIELD_NUMBER << 3 | SIZED -> matches = matches(in);
+                case Wire.Page.SEARCHED_TO_FIELD_NUMBER << 3 | VARINT -> searchedTo = in.number();
                 case Wire.Page.HISTORY_FIELD_NUMBER << 3 | SIZED -> history = in.text();
                 default -> in.skip(tag);
             }
         }
-        return new EventPage(matches, Position.of(head), history);
+        return new EventPage(matches, Position.of(head), history, searchedTo);
     }
 
     static Matches matches(ProtoReader in) throws IOException {
@@ -116,13 +142,69 @@ public final class EventReader {
                 case Wire.Event.ID_FIELD_NUMBER << 3 | SIZED -> id = FromWire.uuid("id", in.text());
                 case Wire.Event.METADATA_FIELD_NUMBER << 3 | SIZED -> {
                     if (metadata == null) metadata = new HashMap<>();
-                    entry(in, metadata);
+                    entry(in, metadata::put);
                 }
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         return new Event(type, frozen(tags), data, id, metadata == null ? Map.of() : metadata);
+    }
+
+    /** It relies on the fields coming in the order of their numbers, as every protobuf encoder writes them. */
+    private static void visitStored(ProtoReader in, byte[] message, PackedEvents.Fields visitor) throws IOException {
+        long position = 0;
+        long timestampMillis = 0;
+        int outer = in.enter();
+        while (in.hasMore()) {
+            int tag = in.tag();
+            switch (tag) {
+                case Wire.StoredEvent.POSITION_FIELD_NUMBER << 3 | VARINT -> position = in.number();
+                case Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER << 3 | VARINT -> timestampMillis = in.number();
+                case Wire.StoredEvent.EVENT_FIELD_NUMBER << 3 | SIZED -> {
+                    visitor.begin(position, timestampMillis);
+                    visitEvent(in, message, visitor);
+                    visitor.end();
+                }
+                default -> in.skip(tag);
+            }
+        }
+        in.leave(outer);
+    }
+
+    private static void visitEvent(ProtoReader in, byte[] message, PackedEvents.Fields visitor) throws IOException {
+        boolean dataIsDue = true;
+        int outer = in.enter();
+        while (in.hasMore()) {
+            int tag = in.tag();
+            if (dataIsDue && tag >>> 3 >= Wire.Event.DATA_FIELD_NUMBER) {
+                dataIsDue = false;
+                // Empty data is left off the wire.
+                if (tag >>> 3 > Wire.Event.DATA_FIELD_NUMBER) visitor.data(message, 0, 0);
+            }
+            switch (tag) {
+                case Wire.Event.TYPE_FIELD_NUMBER << 3 | SIZED -> {
+                    int length = in.passOver();
+                    visitor.type(message, in.offset() - length, length);
+                }
+                case Wire.Event.TAGS_FIELD_NUMBER << 3 | SIZED -> {
+                    int length = in.passOver();
+                    visitor.tag(message, in.offset() - length, length);
+                }
+                case Wire.Event.DATA_FIELD_NUMBER << 3 | SIZED -> {
+                    int length = in.passOver();
+                    visitor.data(message, in.offset() - length, length);
+                }
+                case Wire.Event.ID_FIELD_NUMBER << 3 | SIZED -> {
+                    UUID id = FromWire.uuid("id", in.text());
+                    if (id != null) visitor.id(id);
+                }
+                case Wire.Event.METADATA_FIELD_NUMBER << 3 | SIZED -> entry(in, visitor::metadata);
+                default -> in.skip(tag);
+            }
+        }
+        in.leave(outer);
+        if (dataIsDue) visitor.data(message, 0, 0);
     }
 
     /** The event would make a copy of its own, by way of two more arrays. */
@@ -136,7 +218,7 @@ public final class EventReader {
         };
     }
 
-    private static void entry(ProtoReader in, Map<String, String> metadata) throws IOException {
+    private static void entry(ProtoReader in, BiConsumer<String, String> metadata) throws IOException {
         String name = "";
         String value = "";
         int outer = in.enter();
@@ -149,6 +231,6 @@ public final class EventReader {
             }
         }
         in.leave(outer);
-        metadata.put(name, value);
+        metadata.accept(name, value);
     }
 }

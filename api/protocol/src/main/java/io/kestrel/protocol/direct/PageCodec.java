@@ -33,6 +33,7 @@ public final class PageCodec {
         out.number(Wire.Page.HEAD_FIELD_NUMBER, page.reach().value());
         RepliesMessage.write(out, Wire.Page.MATCHES_FIELD_NUMBER, page.matches());
         out.text(Wire.Page.HISTORY_FIELD_NUMBER, page.history());
+        out.number(Wire.Page.SEARCHED_TO_FIELD_NUMBER, page.searchedTo());
     }
 
     private static <Q> MethodDescriptor<Q, EventPage> answering(

@@ -55,6 +55,13 @@ final class ProtoReader {
         return Arrays.copyOfRange(bytes, offset - length, offset);
     }
 
+    /** Passes over text or bytes, and returns how many bytes they were. */
+    int passOver() throws IOException {
+        int length = length();
+        offset += length;
+        return length;
+    }
+
     /** Opens a nested message. Pass the result to {@link #leave}. */
     int enter() throws IOException {
         int outer = limit;

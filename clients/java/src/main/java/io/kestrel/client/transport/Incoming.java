@@ -7,16 +7,17 @@ import io.netty.buffer.ByteBuf;
 
 /** Cuts a stream's bytes into messages. Frames may end anywhere, even within a message's prefix. */
 final class Incoming {
-    /** An array is used again unless the next message would fill less than this share of it. */
-    private static final int LEAST_SHARE = 64;
+    /** A large array is given up once this many messages in a row have had no need of it. */
+    private static final int MOST_SMALL_IN_A_ROW = 64;
 
-    private static final int ALWAYS_KEPT_BYTES = 16 << 10;
+    private static final int SMALL_BYTES = 16 << 10;
 
     private long prefix;
     private int prefixBytes;
     private byte[] bytes = {};
     private int length;
     private int filled;
+    private int smallInARow;
 
     /** Returns true when a message is whole, and false once {@code data} is used up. */
     boolean take(ByteBuf data) throws StatusException {
@@ -59,7 +60,7 @@ final class Incoming {
                     .asException();
         }
         length = (int) prefix;
-        boolean wasteful = bytes.length > ALWAYS_KEPT_BYTES && length < bytes.length / LEAST_SHARE;
-        if (length > bytes.length || wasteful) bytes = new byte[length + length / 2];
+        smallInARow = length < SMALL_BYTES && bytes.length > 2 * SMALL_BYTES ? smallInARow + 1 : 0;
+        if (length > bytes.length || smallInARow == MOST_SMALL_IN_A_ROW) bytes = new byte[length + length / 2];
     }
 }

@@ -38,7 +38,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +68,9 @@ public final class Call {
     /** Takes each page of a long read, of which any may be empty. Only the last can be {@code truncated}, by the limit of the selection. */
     public interface PageSink {
         void accept(List<StoredEvent> events, boolean truncated);
+
+        /** Every match as far as here has been handed over, and the search goes on. */
+        default void searchedTo(Position position) {}
     }
 
     /**
@@ -222,27 +224,27 @@ public final class Call {
             sentAtNanos.set(System.nanoTime());
         };
         try (PagePool.Slot slot = openSlot(whileSearching)) {
-            return scan(wanted -> snapshot.select(wanted, slot), selection, (events, truncated) -> {
-                sink.accept(events, truncated);
+            Selection rest = selection;
+            while (true) {
+                Snapshot.Page page = snapshot.search(rest, slot);
+                List<StoredEvent> events = page.matches().events();
+                boolean truncated = page.matches().truncated();
+                long left = rest.limit() - events.size();
+                Position searchedTo = page.searchedTo();
+                boolean last = searchedTo == null && (!truncated || left == 0);
+                check(last || searchedTo != null || !events.isEmpty(), "an empty page claims that more events match");
+                sink.accept(events, last && truncated);
+                if (searchedTo != null) sink.searchedTo(searchedTo);
                 sentAtNanos.set(System.nanoTime());
                 awaitWritable();
                 slot.sent();
-            });
-        }
-    }
-
-    private static boolean scan(Function<Selection, Matches> pages, Selection selection, PageSink sink) {
-        Selection rest = selection;
-        while (true) {
-            Matches page = pages.apply(rest);
-            List<StoredEvent> events = page.events();
-            long left = rest.limit() - events.size();
-            boolean last = !page.truncated() || left == 0;
-            check(last || !events.isEmpty(), "an empty page claims that more events match");
-            sink.accept(events, last && page.truncated());
-            if (last) return page.truncated();
-            Position reached = events.getLast().position();
-            rest = (rest.mode() == Selection.Mode.BACKWARDS ? rest.before(reached) : rest.after(reached)).limit(left);
+                if (last) return truncated;
+                rest = rest.beyond(
+                                searchedTo != null
+                                        ? searchedTo
+                                        : events.getLast().position())
+                        .limit(left);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.protocol.FromWire;
@@ -82,13 +83,20 @@ final class StoreService {
             out.accept(new EventPage(call.count(snapshot, selection), snapshot.head(), history));
             return;
         }
-        call.scan(
-                snapshot,
-                selection,
-                (events, truncated) -> PageSplitter.split(
+        call.scan(snapshot, selection, new Call.PageSink() {
+            @Override
+            public void accept(List<StoredEvent> events, boolean truncated) {
+                PageSplitter.split(
                         events,
                         (piece, last) -> out.accept(
-                                new EventPage(Matches.of(piece, last && truncated), snapshot.head(), history))));
+                                new EventPage(Matches.of(piece, last && truncated), snapshot.head(), history)));
+            }
+
+            @Override
+            public void searchedTo(Position position) {
+                out.accept(new EventPage(Matches.of(List.of(), false), snapshot.head(), history, position.value()));
+            }
+        });
     }
 
     private static void subscribe(Wire.SubscribeRequest request, Call call, Consumer<EventPage> out) {

@@ -3,11 +3,13 @@ package io.kestrel.node.read;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
+import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import io.kestrel.node.work.FairPool;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches for the matches of a streamed read that are too costly to find in one go. A stream has no deadline, so the
@@ -16,7 +18,6 @@ import java.util.function.Supplier;
  */
 final class BackgroundScan {
     private static final long STRETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int PAGE_EVENTS = 1024;
 
     /** A stretch this short is always finished, so that the walk gets on however slow the disk is. */
@@ -53,17 +54,7 @@ final class BackgroundScan {
         return count;
     }
 
-    /** The positions for a page. If {@link #hasMore()}, the last is only the proof of that, and belongs to the next. */
-    long[] positions() {
-        long dueNanos = System.nanoTime() + PAGE_NANOS;
-        while (after < through && positions.length < mostPositions) {
-            if (positions.length >= 2 && System.nanoTime() - dueNanos > 0) break;
-            goOn();
-        }
-        return positions;
-    }
-
-    /** Searches forwards until the time is up or a page is full. It may find nothing, but it always gets further. */
+    /** Searches until the time is up or a page is full. It may find nothing, but it always gets further. */
     long[] positionsUntil(long dueNanos) {
         while (after < through && positions.length < mostPositions) {
             goOn();
@@ -77,8 +68,15 @@ final class BackgroundScan {
         return positions.length == mostPositions ? positions[mostPositions - 1] : after;
     }
 
-    boolean hasMore() {
-        return after < through || positions.length == mostPositions;
+    /** If so, the last position is only the proof that more match, and belongs to the next page. */
+    boolean isFull() {
+        return positions.length == mostPositions;
+    }
+
+    /** The last position that has been searched, in either direction, or null if there is no more to search. */
+    @Nullable
+    Position pausedAt() {
+        return after >= through ? null : Position.of(backwards ? through + 1 : after);
     }
 
     private void goOn() {

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 
 record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures failures) implements Snapshot {
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long PAUSE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     @Override
     public Position head() {
@@ -32,11 +33,12 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
 
     @Override
     public Matches select(Selection selection, Subscription.PageGate gate) {
-        try {
-            return quicklyOrInStretches(selection, gate);
-        } catch (RuntimeException failure) {
-            throw failures.explain(failure);
-        }
+        return search(selection, gate, Long.MAX_VALUE).matches();
+    }
+
+    @Override
+    public Page search(Selection selection, Subscription.PageGate gate) {
+        return search(selection, gate, PAUSE_AFTER_NANOS);
     }
 
     /** A subscription's next page. A long search stops when progress is due, since a client takes silence for a dead node. */
@@ -64,14 +66,19 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
         return gate.read(() -> TimeLimit.until(System.nanoTime() + QUICK_NANOS, () -> reader().select(selection)));
     }
 
-    private Matches quicklyOrInStretches(Selection selection, Subscription.PageGate gate) {
+    private Page search(Selection selection, Subscription.PageGate gate, long mostNanos) {
         try {
-            return quickly(selection, gate);
-        } catch (OutOfTimeException _) {
-            BackgroundScan walk = new BackgroundScan(view, selection, pool, gate::requireOpen);
-            if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(walk.count());
-            long[] positions = walk.positions();
-            return gate.read(() -> reader().page(positions, walk.hasMore()));
+            try {
+                return new Page(quickly(selection, gate), null);
+            } catch (OutOfTimeException _) {
+                BackgroundScan walk = new BackgroundScan(view, selection, pool, gate::requireOpen);
+                if (selection.mode() == Selection.Mode.COUNT) return new Page(Matches.counted(walk.count()), null);
+                long[] positions = walk.positionsUntil(System.nanoTime() + mostNanos);
+                Matches page = gate.read(() -> reader().page(positions, walk.isFull()));
+                return new Page(page, page.truncated() ? null : walk.pausedAt());
+            }
+        } catch (RuntimeException failure) {
+            throw failures.explain(failure);
         }
     }
 

@@ -4,6 +4,7 @@ import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.tickets.Order;
+import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 
 /** Short stand-ins for events, so that a hundred million of them can be remembered. */
@@ -43,9 +44,47 @@ final class Fingerprints {
     }
 
     private static long ofData(Data data) {
-        var checksum = new CRC32C();
-        checksum.update(data.sharedArray());
-        return (long) data.size() << 32 | checksum.getValue();
+        return ofData(new CRC32C(), data.sharedArray(), 0, data.size());
+    }
+
+    private static long ofData(CRC32C checksum, byte[] bytes, int offset, int length) {
+        checksum.reset();
+        checksum.update(bytes, offset, length);
+        return (long) length << 32 | checksum.getValue();
+    }
+
+    /** Works out {@link #placed} from an event's parts. */
+    static final class OfParts {
+        private final CRC32C checksum = new CRC32C();
+        private long sum;
+
+        void type(byte[] bytes, int offset, int length) {
+            sum += mix(~(long) hash(bytes, offset, length));
+        }
+
+        void tag(byte[] bytes, int offset, int length) {
+            sum += mix(hash(bytes, offset, length));
+        }
+
+        void data(byte[] bytes, int offset, int length) {
+            sum += mix(ofData(checksum, bytes, offset, length));
+        }
+
+        /** Also starts on the next event. */
+        long placedAt(long position) {
+            long placed = mix(mix(position) + finish(sum));
+            sum = 0;
+            return placed;
+        }
+
+        private static int hash(byte[] utf8, int offset, int length) {
+            int hash = 0;
+            for (int i = offset; i < offset + length; i++) {
+                if (utf8[i] < 0) return new String(utf8, offset, length, StandardCharsets.UTF_8).hashCode();
+                hash = 31 * hash + utf8[i];
+            }
+            return hash;
+        }
     }
 
     /** Adding these up gives a digest of a set of events and their positions. */

@@ -1,7 +1,11 @@
 package io.kestrel.lab.bench.audit;
 
+import io.kestrel.client.EventVisitor;
 import io.kestrel.model.Delivery;
+import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
+import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A digest of all that one subscriber was given. Thread-safe. */
@@ -36,13 +40,56 @@ public final class Witness {
     }
 
     public synchronized void saw(Delivery delivery) {
-        for (StoredEvent event : delivery.events()) {
-            long position = event.position().value();
-            if (position <= through) failed("was given position " + position + " after " + through);
-            through = position;
-            seen.add(Fingerprints.placed(event));
-        }
+        for (StoredEvent event : delivery.events()) saw(event.position().value(), Fingerprints.placed(event));
         through = Math.max(through, delivery.through().value());
+    }
+
+    /** Does what {@link #saw} does, for a subscriber that is shown events in place. For one thread. */
+    public class Visitor implements EventVisitor {
+        private final Fingerprints.OfParts parts = new Fingerprints.OfParts();
+        private long position;
+
+        @Override
+        public void begin(long newPosition, long timestampMillis) {
+            position = newPosition;
+        }
+
+        @Override
+        public void type(byte[] bytes, int offset, int length) {
+            parts.type(bytes, offset, length);
+        }
+
+        @Override
+        public void tag(byte[] bytes, int offset, int length) {
+            parts.tag(bytes, offset, length);
+        }
+
+        @Override
+        public void data(byte[] bytes, int offset, int length) {
+            parts.data(bytes, offset, length);
+        }
+
+        @Override
+        public void id(UUID id) {}
+
+        @Override
+        public void metadata(String name, String value) {}
+
+        @Override
+        public void end() {
+            saw(position, parts.placedAt(position));
+        }
+
+        @Override
+        public void through(Position reached) {
+            saw(new Delivery(List.of(), reached));
+        }
+    }
+
+    private synchronized void saw(long position, long placed) {
+        if (position <= through) failed("was given position " + position + " after " + through);
+        through = position;
+        seen.add(placed);
     }
 
     public synchronized void failed(String how) {

@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.load;
 
 import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.EventVisitor;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.lab.bench.TestBed;
@@ -31,12 +32,10 @@ final class Subscribers implements AutoCloseable {
         ledger = bed.ledger();
         readersThreads = ClientRuntime.start(Math.max(1, plan.readers()));
         for (int i = 0; i < plan.readers(); i++) {
-            subscribe(
-                    KestrelClient.builder(bed.addresses())
-                            .credentials(bed.credentials())
-                            .runtime(readersThreads)
-                            .build(),
-                    null);
+            followEverything(KestrelClient.builder(bed.addresses())
+                    .credentials(bed.credentials())
+                    .runtime(readersThreads)
+                    .build());
         }
         for (int i = 0; i < plan.followers(); i++) {
             subscribe(
@@ -51,7 +50,42 @@ final class Subscribers implements AutoCloseable {
         readersThreads.close();
     }
 
-    private void subscribe(KestrelClient client, @Nullable String tag) {
+    /** In place, as a service that reads a whole busy log would. It ends with its client. */
+    private void followEverything(KestrelClient client) {
+        Witness witness = ledger.witness(null);
+        EventVisitor visitor = witness.new Visitor() {
+            private long runMillis;
+            private int run;
+
+            @Override
+            public void begin(long position, long timestampMillis) {
+                if (timestampMillis != runMillis) timeRun();
+                runMillis = timestampMillis;
+                run++;
+                super.begin(position, timestampMillis);
+            }
+
+            @Override
+            public void through(Position reached) {
+                timeRun();
+                super.through(reached);
+            }
+
+            private void timeRun() {
+                if (run > 0)
+                    meter.delivered(
+                            Duration.between(Instant.ofEpochMilli(runMillis), Instant.now())
+                                    .toNanos(),
+                            run);
+                run = 0;
+            }
+        };
+        client.async()
+                .follow(Query.ALL, ledger.start(), visitor)
+                .whenComplete((ended, failure) -> witness.failed("ended early: " + failure));
+    }
+
+    private void subscribe(KestrelClient client, String tag) {
         subscriptions.add(follow(client, ledger.witness(tag), tag, ledger.start(), meter));
     }
 
