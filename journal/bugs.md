@@ -84,3 +84,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A folder that was refused for its history had its `lock` file rewritten, and the test left that file out. `StartupRefusalTest.theDiskOfAnEarlierClusterOfTheSameNameIsRejectedUntouched`
 - With two voters, a hole in an uncommitted tail was never given up. `HealingTest.oneOfTwoVotersGivesUpDamageThatNeverCommitted`
 - A founder that had once voted alone, and lost its log and both checkpoints, elected itself on an empty log. `HistoryTest.aFounderThatOnceVotedAloneDoesNotElectItselfAfterLosingItsLog`
+- A change of rule that came with the key of another change was acknowledged and not made, and a writer who guessed an admin's key could cause the same. The closed key now covers the change too, and no client can send it. `RulesTest.aChangeOfRuleIsAppliedOnceAndNeverAcknowledgedWithoutBeingApplied`

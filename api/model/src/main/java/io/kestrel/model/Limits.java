@@ -117,6 +117,8 @@ public final class Limits {
 
     public static void validateKey(String key) {
         nameBytes("key", key);
+        if (key.startsWith(RuleChange.LOG_KEY_PREFIX))
+            throw malformed("key", "begins as the store's own keys do; choose another");
     }
 
     /** Decoders ask this before they build the map, which would be slow for a huge one. */

@@ -1,5 +1,11 @@
 package io.kestrel.model;
 
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -7,9 +13,13 @@ import org.jspecify.annotations.Nullable;
  * Sets the rule of this name, in place of any earlier one, or removes it.
  *
  * @param rule null to remove
- * @param key makes the change safe to send again: a delayed copy cannot undo a later change. It is apart from appends' keys.
+ * @param key makes the change safe to send again: a delayed copy cannot undo a later change. It counts only together with
+ *     the change, so the same key on another change does not stop that one.
  */
 public record RuleChange(String name, @Nullable Rule rule, String key) {
+    /** No client's key begins so, or a writer could close an admin's key, and the change would pass for made. */
+    static final String LOG_KEY_PREFIX = "\0rule:";
+
     public RuleChange {
         Objects.requireNonNull(key, "key");
         if (rule != null && !rule.name().equals(name)) throw new IllegalArgumentException("the rule has another name");
@@ -21,5 +31,26 @@ public record RuleChange(String name, @Nullable Rule rule, String key) {
 
     public static RuleChange remove(String name) {
         return new RuleChange(name, null, Keys.next());
+    }
+
+    /** The key that the log closes as it records this change. Every release must derive the same one. */
+    public String logKey() {
+        List<Object> fields = new ArrayList<>(List.of(key, name));
+        if (rule != null) {
+            fields.addAll(List.of(
+                    rule.tag(), rule.isPrefix(), rule.atMost(), rule.taken().size()));
+            fields.addAll(rule.taken());
+            fields.addAll(rule.returned());
+        }
+        var text = new StringBuilder();
+        for (Object field : fields)
+            text.append(field.toString().length()).append(':').append(field);
+        try {
+            byte[] digest =
+                    MessageDigest.getInstance("SHA-256").digest(text.toString().getBytes(StandardCharsets.UTF_8));
+            return LOG_KEY_PREFIX + HexFormat.of().formatHex(digest);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
     }
 }

@@ -153,6 +153,24 @@ class RulesTest extends RealProcessTest {
     }
 
     @Test
+    void aChangeOfRuleIsAppliedOnceAndNeverAcknowledgedWithoutBeingApplied() {
+        start(1);
+        LocalNode node = cluster.leader();
+        String rule = "{'tag':'seat:A1','taken':['SeatSold'],'atMost':1}";
+        expect(400, node, "POST /v1/abandon", "{'key':'\\u0000rule:deploy-7'}");
+
+        expect(200, node, "PUT /v1/rules/a", rule, "Idempotency-Key", "deploy-7");
+        expect(200, node, "PUT /v1/rules/b", rule, "Idempotency-Key", "deploy-7");
+        assertThat(expect(200, node, "GET /v1/rules", "").findValuesAsText("name"))
+                .containsExactly("a", "b");
+
+        expect(200, node, "DELETE /v1/rules/a", "", "Idempotency-Key", "deploy-7");
+        expect(200, node, "PUT /v1/rules/a", rule, "Idempotency-Key", "deploy-7");
+        assertThat(expect(200, node, "GET /v1/rules", "").findValuesAsText("name"))
+                .containsExactly("b");
+    }
+
+    @Test
     void aListOfMoreRulesThanFitInOneAnswerIsWhole() {
         start(1);
         String[] types =
@@ -191,12 +209,12 @@ class RulesTest extends RealProcessTest {
     }
 
     /** Single quotes in {@code body} stand for double ones. It repeats only on "not now", which a busy machine may cause. */
-    private static JsonNode expect(int status, LocalNode node, String route, String body) {
+    private static JsonNode expect(int status, LocalNode node, String route, String body, String... headers) {
         String[] words = route.split(" ");
         var last = new AtomicReference<Answer>();
         await("an answer to " + route, () -> {
             try {
-                Answer answer = node.http().send(words[0], words[1], body.replace('\'', '"'));
+                Answer answer = node.http().send(words[0], words[1], body.replace('\'', '"'), headers);
                 last.set(answer);
                 return !Set.of(503, 504).contains(answer.code());
             } catch (IOException e) {

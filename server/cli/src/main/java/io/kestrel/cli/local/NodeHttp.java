@@ -61,9 +61,11 @@ public final class NodeHttp {
         return send("POST", path, json);
     }
 
-    public Answer send(String method, String path, String json) throws IOException {
-        return send(request(path)
-                .timeout(CALL_TIMEOUT)
+    /** @param headers names and values, in turn */
+    public Answer send(String method, String path, String json, String... headers) throws IOException {
+        HttpRequest.Builder request = request(path);
+        if (headers.length > 0) request.headers(headers);
+        return send(request.timeout(CALL_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .method(method, HttpRequest.BodyPublishers.ofString(json)));
     }

@@ -55,8 +55,7 @@ public final class AuditLog {
     void adminCall(Permit permit, String arguments) {
         if (permit.call().equals(BACKUP)) {
             RateLimit limit = backups.computeIfAbsent(permit.pass().holder(), _ -> new RateLimit(1));
-            if (limit.tryAcquire(nanoTime.getAsLong()) >= 0)
-                log.accept("Backup by " + who(permit) + ": " + printable(arguments));
+            if (limit.tryAcquire(nanoTime.getAsLong()) >= 0) log.accept("Backup by " + who(permit));
             return;
         }
         log.accept("Admin call %s by %s%s"

@@ -48,6 +48,7 @@ final class HttpWarmUp {
 
     private static final List<AppendResult> ANSWERS = List.of(
             new Committed(Position.of(1), Position.of(1), false),
+            new AppendResult.Declined(new AppendResult.BrokenRule("a", "a", 1, 1), Position.of(1), false),
             new Refused("no", Duration.ZERO),
             new Unknown("perhaps"),
             new Conflict(

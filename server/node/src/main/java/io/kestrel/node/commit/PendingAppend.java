@@ -29,7 +29,6 @@ final class PendingAppend implements Deadlines.Watched {
     /** The answer needs time to travel back. */
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final String RULE_KEY_PREFIX = "\0rule:";
     private static final int OVERHEAD_BYTES = 1024;
     private static final Runnable NOTHING = PendingAppend::nothing;
 
@@ -65,7 +64,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** A rule change closes a key of its own, so that no copy of it is applied again. */
     PendingAppend(RuleChange change, Caller caller) {
-        this(Group.abandoning(RULE_KEY_PREFIX + change.key()), change, caller);
+        this(Group.abandoning(change.logKey()), change, caller);
     }
 
     private PendingAppend(Group group, @Nullable RuleChange ruleChange, Caller caller) {
