@@ -43,9 +43,10 @@ class PeerFuzzTest extends RealProcessTest {
         attacker.setHistory(Objects.requireNonNull(node.awaitReady().history()));
         String address = node.spec().peer();
 
-        byte[] testimony = attacker.call(address, PeerServices.CHAIN_REPORT, number(Long.MAX_VALUE), PATIENCE)
+        byte[] report = attacker.call(address, PeerServices.CHAIN_REPORT, number(Long.MAX_VALUE), PATIENCE)
                 .join();
-        Fingerprint tip = Fingerprint.readFrom(ByteBuffer.wrap(testimony, 1, Fingerprint.BYTES));
+        Fingerprint tip =
+                Fingerprint.readFrom(ByteBuffer.wrap(report, report.length - Fingerprint.BYTES, Fingerprint.BYTES));
         for (Sample sample : samples(tip)) {
             assertThat(attacker.call(address, sample.service, sample.request, PATIENCE)
                             .join())
@@ -111,9 +112,10 @@ class PeerFuzzTest extends RealProcessTest {
 
     private static byte[] append() {
         byte[] group = ToWire.group(Group.of(sale("B1", "cy"))).toByteArray();
-        return ByteBuffer.allocate(2 * Long.BYTES + group.length)
+        return ByteBuffer.allocate(2 * Long.BYTES + 1 + group.length)
                 .putLong(7)
                 .putLong(PATIENCE.toNanos())
+                .put((byte) 0) // a group, not a rule change
                 .put(group)
                 .array();
     }
