@@ -13,6 +13,7 @@ final class Fitness {
     private final Environment env;
     private long penaltyNanos;
     private long penaltyEndNanos;
+    private long suspicionEndNanos;
 
     Fitness(Environment env) {
         this.env = env;
@@ -20,7 +21,13 @@ final class Fitness {
 
     Health health() {
         if (env.node().diskHealth() == Health.STALLED) return Health.STALLED;
-        return impairment() == null ? Health.FIT : Health.IMPAIRED;
+        if (isWritingSlowly() || impairment() != null) return Health.IMPAIRED;
+        return env.now() < suspicionEndNanos ? Health.SUSPECT : Health.FIT;
+    }
+
+    /** One slow write is no reason to give up the lead. But nobody should count on this node until it has returned. */
+    boolean isWritingSlowly() {
+        return env.node().pendingWriteNanos() > env.electionTimeoutNanos() / 2;
     }
 
     /** Null if there is none. */
@@ -43,5 +50,6 @@ final class Fitness {
                 ? Math.min(2 * penaltyNanos, LONGEST_PENALTY_TIMEOUTS * timeout)
                 : FIRST_PENALTY_TIMEOUTS * timeout;
         penaltyEndNanos = env.now() + penaltyNanos;
+        suspicionEndNanos = penaltyEndNanos + LONGEST_PENALTY_TIMEOUTS * timeout;
     }
 }

@@ -99,7 +99,7 @@ final class Followers {
     boolean isFit(String peer, Predicate<HeartbeatResponse> test) {
         return recent(peer) instanceof HeartbeatResponse response
                 && response.incarnation().standing() == Standing.CONFIRMED
-                && response.health() == Health.FIT
+                && response.health().canLead()
                 && test.test(response);
     }
 
@@ -111,6 +111,7 @@ final class Followers {
         return heard.entrySet().stream()
                 .filter(peer -> voters.contains(peer.getKey()) && isFit(peer.getKey(), test))
                 .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
+                        .thenComparing(peer -> peer.getValue().response.health() == Health.FIT)
                         .thenComparingLong(peer -> -Math.max(LEVEL_ENTRIES, peer.getValue().entriesBehind))
                         .thenComparingLong(peer -> peer.getValue().response.uptimeNanos()))
                 .map(Map.Entry::getKey)

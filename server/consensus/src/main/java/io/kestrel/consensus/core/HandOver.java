@@ -33,7 +33,7 @@ final class HandOver {
             if (ended) return;
             if (response == null) followers.forget(successor);
             if (response == null
-                    || response.health() != Health.FIT
+                    || !response.health().canLead()
                     || env.raft().leadingTerm() != term) fail();
             else begin();
         });

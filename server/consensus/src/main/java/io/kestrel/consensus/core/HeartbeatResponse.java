@@ -5,7 +5,7 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 
 /**
- * @param writingSlowly a write to its disk is taking long, though not yet long enough to count as stalled
+ * @param reachesFitMajority whether this follower and the fit voters that it reaches are a majority without the leader
  * @param wellConnected whether a majority answers this follower promptly
  * @param uptimeNanos for how long its process has been running
  */
@@ -14,7 +14,7 @@ public record HeartbeatResponse(
         long term,
         long durableIndex,
         Health health,
-        boolean writingSlowly,
+        boolean reachesFitMajority,
         boolean wellConnected,
         long uptimeNanos) {
     public byte[] toBytes() {
@@ -23,7 +23,7 @@ public record HeartbeatResponse(
                 .number(term)
                 .number(durableIndex)
                 .choice(health)
-                .flag(writingSlowly)
+                .flag(reachesFitMajority)
                 .flag(wellConnected)
                 .number(uptimeNanos)
                 .toBytes();

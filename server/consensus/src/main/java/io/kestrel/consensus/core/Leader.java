@@ -31,7 +31,7 @@ final class Leader {
     private @Nullable HandOver handOver;
     private boolean resigned;
     private long nextHeartbeatNanos;
-    private long lastQuorumNanos;
+    private long inTouchUntilNanos;
     private long resignAtNanos = NEVER;
     private long announcedIndex;
 
@@ -44,7 +44,7 @@ final class Leader {
         policy = new StepDownPolicy(env, fitness, followers, slowness);
         confirmations = new Confirmations(env, term);
         reads = new ReadIndexBatcher(onEnd -> proveLeadership(env.raft()::voters, onEnd));
-        lastQuorumNanos = env.now();
+        inTouchUntilNanos = env.now() + env.electionTimeoutNanos();
     }
 
     boolean isCurrent() {
@@ -64,9 +64,10 @@ final class Leader {
         }
         confirmations.proposeFor(followers.incarnations());
 
-        if (followers.areInTouch()) lastQuorumNanos = now;
+        // A response counts for one timeout, so this is one and a half after the last.
+        if (followers.areInTouch()) inTouchUntilNanos = now + env.electionTimeoutNanos() / 2;
         // Perhaps only the roster is out of date, and then the next election mends it.
-        if (now - lastQuorumNanos > env.electionTimeoutNanos()) resign("too few confirmed voters answer");
+        if (now > inTouchUntilNanos) resign("too few confirmed voters answer");
         else if (now >= resignAtNanos) resign("its handover did not end in time");
         else if (policy.decide(isHandingOver() || resignAtNanos != NEVER) instanceof StepDownPolicy.StepDown stepDown)
             stepDown(stepDown);

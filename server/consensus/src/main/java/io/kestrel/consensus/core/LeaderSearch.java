@@ -1,5 +1,7 @@
 package io.kestrel.consensus.core;
 
+import org.jspecify.annotations.Nullable;
+
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +51,14 @@ final class LeaderSearch {
         restedRound = poller.round();
         preVote.reset();
         if (hasLeader) removed = false;
+    }
+
+    /** Whether this node could form a working cluster without its leader. The leader cannot see that for itself. */
+    boolean reachesFitMajorityWithout(@Nullable String leader) {
+        long oldestNanos = env.now() - RESTING_INTERVAL_NANOS - env.electionTimeoutNanos() / 2;
+        return env.isMajority(env.raft().voters(), voter -> voter.equals(env.id())
+                || (!voter.equals(leader) && poller.askedSince(voter, oldestNanos) instanceof PeerStatus peer
+                        && peer.standing() == Standing.CONFIRMED && peer.health().canLead()));
     }
 
     private void consider() {

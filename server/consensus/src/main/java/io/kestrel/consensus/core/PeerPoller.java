@@ -1,5 +1,7 @@
 package io.kestrel.consensus.core;
 
+import org.jspecify.annotations.Nullable;
+
 import io.kestrel.consensus.rejoin.Rejoin;
 import java.util.HashSet;
 import java.util.Map;
@@ -62,6 +64,11 @@ public final class PeerPoller {
             if (answer.round > lastOldRound && answer.askedNanos >= oldestNanos) statuses.put(peer, answer.status);
         });
         return statuses;
+    }
+
+    @Nullable
+    PeerStatus askedSince(String peer, long oldestNanos) {
+        return answers.get(peer) instanceof Answered last && last.askedNanos >= oldestNanos ? last.status : null;
     }
 
     boolean lastAnsweredWithin(String peer, long limitNanos) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What a voter tells any peer that asks. It serves as the pre-vote, and is how an empty node hears of the history.
  *
  * @param leader the one that it hears from, or empty
- * @param wantsLeader it has none, and is not waiting for the outcome of an election
+ * @param wantsLeader it has none, is not waiting for the outcome of an election, and could vote at once
  */
 public record PeerStatus(
         String id,

@@ -15,6 +15,9 @@ final class PreVote {
     /** Long enough for the other answers to one poll. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Long enough for the others' timers to run out, which shows whether a fitter voter would win. */
+    private static final long UNFIT_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** Of equal logs, the process that has run longest has the warmest code and caches. */
     private static final Comparator<PeerStatus> BEST_FIRST = Comparator.comparing(PeerStatus::lastEntry)
             .reversed()
@@ -24,6 +27,7 @@ final class PreVote {
     /** The best comes first. */
     private enum Claim {
         FIT,
+        SUSPECT,
         IMPAIRED,
         /**
          * Its own log says that it no longer votes, but that entry may not have committed. Then the others still need its
@@ -60,6 +64,7 @@ final class PreVote {
                 .filter(voter -> !all.containsKey(voter))
                 .count();
         long waitNanos = unheard > 1 ? GRACE_NANOS : 0;
+        if (claim(own, all) != Claim.FIT && !peers.isEmpty()) waitNanos = UNFIT_GRACE_NANOS;
         for (PeerStatus peer : peers.values()) waitNanos += headStartNanos(peer, own, all);
         return nowNanos - wouldWinSinceNanos >= waitNanos;
     }
@@ -91,7 +96,10 @@ final class PreVote {
 
     private static Claim claim(PeerStatus node, Map<String, PeerStatus> all) {
         if (node.health() == Health.STALLED || node.votesAs().isAfter(node.lastEntry())) return Claim.NONE;
-        if (node.voters().contains(node.id())) return node.health() == Health.FIT ? Claim.FIT : Claim.IMPAIRED;
+        if (node.voters().contains(node.id())) {
+            if (node.health() == Health.FIT) return Claim.FIT;
+            return node.health() == Health.SUSPECT ? Claim.SUSPECT : Claim.IMPAIRED;
+        }
         boolean stillNeeded = all.values().stream()
                 .anyMatch(other -> other.wantsLeader() && other.voters().contains(node.id()));
         return stillNeeded ? Claim.BEING_REMOVED : Claim.NONE;

@@ -53,28 +53,25 @@ final class StepDownPolicy {
                 : null;
     }
 
-    /** A second at the default timeout, which leaves another for the change of leader. */
+    /** Under a second at the default timeout, so that two seconds suffice even if the next leader proves no better. */
     private boolean isStalled(boolean handingOver) {
         long applied = env.raft().appliedIndex();
         long inLog = applying.stalledNanos(!handingOver && env.raft().lastIndex() > applied, applied, env.now());
         long beforeLog = sequencing.stalledNanos(
                 !handingOver && env.node().hasAppendsWaiting(), env.node().sequencingProgress(), env.now());
-        return Math.max(inLog, beforeLog) > env.electionTimeoutNanos() * 5 / 3;
+        return Math.max(inLog, beforeLog) > env.electionTimeoutNanos() * 3 / 2;
     }
 
-    /** The leader is to blame only if it has a healthy majority. Otherwise no other leader would do better. */
+    /** The leader is to blame only if there is a healthy majority. Otherwise no other leader would do better. */
     private @Nullable StepDown forStalling() {
-        Voters voters = env.raft().voters();
-        Predicate<HeartbeatResponse> writes = response -> !response.writingSlowly();
-        String successor = followers.bestSuccessor(writes);
-        if (successor == null
-                || !env.isMajority(voters, voter -> voter.equals(env.id()) || followers.isFit(voter, writes)))
-            return null;
+        String successor = followers.bestSuccessor(HeartbeatResponse::reachesFitMajority);
+        boolean othersCanElect = successor != null;
+        if (!othersCanElect && env.isMajority(env.raft().voters(), voter -> voter.equals(env.id()) || followers.isFit(voter, _ -> true)))
+            successor = followers.bestSuccessor(_ -> true);
+        if (successor == null) return null;
         fitness.onStalledAsLeader();
         // A handover must first bring the successor level, and sending entries may be just what this node cannot do.
-        boolean othersCanElect = env.isMajority(voters, voter -> followers.isFit(voter, writes));
-        boolean resigns =
-                othersCanElect && env.raft().commitIndex() < env.raft().lastIndex();
+        boolean resigns = othersCanElect && env.raft().commitIndex() < env.raft().lastIndex();
         return new StepDown(
                 resigns ? null : successor,
                 env.electionTimeoutNanos(),

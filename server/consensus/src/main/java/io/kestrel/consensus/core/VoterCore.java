@@ -28,6 +28,7 @@ public final class VoterCore {
 
     private @Nullable MembershipChange change;
     private boolean wellConnected;
+    private boolean reachesFitMajority;
 
     public VoterCore(Environment env, PeerPoller poller) {
         this.env = env;
@@ -49,6 +50,7 @@ public final class VoterCore {
         if (wantsLeader()) search.search();
         else search.rest(timer.leader() != null);
         wellConnected = SlowLeaderDetector.isWellConnected(env, poller);
+        reachesFitMajority = search.reachesFitMajorityWithout(timer.leader());
     }
 
     public HeartbeatResponse onHeartbeat(Heartbeat heartbeat) {
@@ -61,9 +63,8 @@ public final class VoterCore {
             timer.onHeartbeat(heartbeat.leader(), heartbeat.term());
             env.raft().learnCommit(new LogPoint(heartbeat.commitIndex(), heartbeat.term()));
         }
-        boolean writingSlowly = env.node().pendingWriteNanos() > env.electionTimeoutNanos() / 2;
         return new HeartbeatResponse(
-                before, term, env.raft().durableIndex(), fitness.health(), writingSlowly, wellConnected, env.now());
+                before, term, env.raft().durableIndex(), fitness.health(), reachesFitMajority, wellConnected, env.now());
     }
 
     /** Raft has taken entries, or a heartbeat of its own, from this leader. */
@@ -121,7 +122,8 @@ public final class VoterCore {
                 raft.lastEntry(),
                 raft.voters(),
                 leader() != null ? env.id() : Objects.requireNonNullElse(timer.leader(), ""),
-                wantsLeader(),
+                // A vote would queue behind that write, and an election that counted on it would fail.
+                wantsLeader() && !fitness.isWritingSlowly(),
                 fitness.health());
     }
 

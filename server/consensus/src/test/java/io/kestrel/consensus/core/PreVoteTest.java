@@ -61,14 +61,13 @@ class PreVoteTest {
         PeerStatus behind = doubter("n3", 3, 4, Health.FIT, THREE);
 
         assertThat(waitOf(fit, impaired, behind)).isZero();
-        assertThat(waitOf(impaired, fit, behind)).isEqualTo(TIMEOUT);
+        assertThat(waitOf(impaired, fit, behind)).isEqualTo(TIMEOUT + TIMEOUT / 6);
         assertThat(waitOf(behind, impaired, fit)).isEqualTo(-1);
     }
 
     @Test
-    void anImpairedVoterDoesNotWaitForOneThatCannotWin() {
-        assertThat(waitOf(doubter("n1", 1, 9, Health.IMPAIRED, THREE), doubter("n2", 2, 5, Health.FIT, THREE)))
-                .isZero();
+    void anImpairedVoterWaitsOnlyAMomentForOneThatCannotWin() {
+        assertThat(waitOf(doubter("n1", 1, 9, Health.IMPAIRED, THREE), doubter("n2", 2, 5, Health.FIT, THREE))).isEqualTo(TIMEOUT / 6);
     }
 
     @Test

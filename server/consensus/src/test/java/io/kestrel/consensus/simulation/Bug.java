@@ -1,0 +1,12 @@
+package io.kestrel.consensus.simulation;
+
+/** Planted in the stand-ins or in the operator, to show that the checks can fail. Mutation tests do that for the real code. */
+enum Bug {
+    NONE,
+    VOTES_ARE_NOT_HELD,
+    ACKS_ARE_NOT_HELD,
+    LEADERS_START_AT_ONCE,
+    COMMITS_ARE_BELIEVED_BY_INDEX,
+    APPLIED_COUNTS_AS_DURABLE,
+    OLD_DISKS_ARE_VOUCHED_FOR
+}

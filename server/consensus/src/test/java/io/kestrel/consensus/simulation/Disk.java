@@ -1,0 +1,43 @@
+package io.kestrel.consensus.simulation;
+
+import java.util.List;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Voters;
+
+/** What a node has synced. As on a real one, a term is stored only with a vote, a floor or an entry. */
+record Disk(long votedTerm, String votedFor, LogPoint floor, List<Entry> log, Voters founders, boolean lostData) {
+    static final Disk EMPTY = new Disk(0, "", LogPoint.START, List.of(), Voters.NONE, true);
+
+    static Disk founded(Voters founders) {
+        return new Disk(0, "", LogPoint.START, List.of(), founders, false);
+    }
+
+    long term() {
+        return Math.max(Math.max(votedTerm, floor.term()), Entry.endOf(log).term());
+    }
+
+    Disk withVote(long term, String candidate) {
+        return new Disk(term, candidate, floor, log, founders, lostData);
+    }
+
+    Disk withFloor(LogPoint promised) {
+        return new Disk(votedTerm, votedFor, LogPoint.later(floor, promised), log, founders, lostData);
+    }
+
+    Disk withLog(List<Entry> entries) {
+        return new Disk(votedTerm, votedFor, floor, List.copyOf(entries), founders, lostData);
+    }
+
+    Disk whole() {
+        return new Disk(votedTerm, votedFor, floor, log, founders, false);
+    }
+
+    /** Whether this holds all that {@code earlier} did. */
+    boolean isNoOlderThan(Disk earlier) {
+        LogPoint promised = Entry.endOf(earlier.log);
+        return !lostData
+                && votedTerm >= earlier.votedTerm
+                && !earlier.floor.isAfter(floor)
+                && Entry.termAt(log, promised.index()) == promised.term();
+    }
+}

@@ -1,0 +1,74 @@
+package io.kestrel.consensus.simulation;
+
+import java.util.List;
+import java.util.HashSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+
+/** Calls between processes. Each direction between two machines can be cut by itself. */
+final class Network {
+    /** The share of messages that are lost, and also of those that come up to a second late. */
+    double unreliability;
+
+    private final SimulatedCluster cluster;
+    private final Set<List<String>> cuts = new HashSet<>();
+
+    Network(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void cutOneWay(Machine from, Machine to) {
+        cuts.add(List.of(from.id, to.id));
+    }
+
+    void cut(Machine one, Machine other) {
+        cutOneWay(one, other);
+        cutOneWay(other, one);
+    }
+
+    void isolate(Machine machine) {
+        cluster.others(machine).forEach(other -> cut(machine, other));
+    }
+
+    void mend() {
+        cuts.clear();
+    }
+
+    /**
+     * The answer reaches only the process that asked. It is null if none came in time, or nobody listens there.
+     *
+     * @param handler runs on the process that is there when the request arrives, and answers when it likes
+     */
+    <T> void call(NodeProcess caller, String to, BiConsumer<NodeProcess, Consumer<@Nullable T>> handler, Consumer<@Nullable T> onAnswer) {
+        Machine target = cluster.machine(to);
+        boolean[] answered = {false};
+        Consumer<@Nullable T> once = answer -> caller.run(() -> {
+            if (answered[0]) return;
+            answered[0] = true;
+            onAnswer.accept(answer);
+        });
+        Consumer<@Nullable T> reply = answer -> send(target, caller.machine, () -> once.accept(answer));
+        cluster.time.after(2 * cluster.electionTimeoutNanos, () -> once.accept(null));
+        send(caller.machine, target, () -> {
+            if (target.process instanceof NodeProcess callee) callee.run(() -> handler.accept(callee, reply));
+            else reply.accept(null);
+        });
+    }
+
+    void closeConnectionsOf(Machine dead) {
+        for (Machine other : cluster.others(dead)) {
+            send(dead, other, () -> {
+                if (other.process instanceof NodeProcess told) told.run(() -> told.core.onDisconnected(dead.id));
+            });
+        }
+    }
+
+    private void send(Machine from, Machine to, Runnable delivery) {
+        if (cuts.contains(List.of(from.id, to.id)) || cluster.random.nextDouble() < unreliability) return;
+        boolean late = cluster.random.nextDouble() < unreliability;
+        long delayNanos = cluster.random.nextLong(1, (late ? 1000 : 1) * Scheduler.MILLISECOND);
+        cluster.time.after(delayNanos + from.extraDelayNanos, delivery);
+    }
+}

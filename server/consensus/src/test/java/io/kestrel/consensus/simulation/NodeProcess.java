@@ -1,0 +1,212 @@
+package io.kestrel.consensus.simulation;
+
+import java.util.ArrayList;
+import io.kestrel.consensus.rejoin.Rejoin;
+import java.util.function.Consumer;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.core.Environment;
+import org.jspecify.annotations.Nullable;
+import io.kestrel.consensus.core.HeartbeatResponse;
+import java.util.Map;
+import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.Heartbeat;
+import java.util.Collection;
+import io.kestrel.consensus.core.VoterCore;
+import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.CoreHost;
+import java.util.List;
+import io.kestrel.consensus.core.CoreTransport;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.PeerPoller;
+
+/** One run of a node, from its start to its death. It wires the real state machines as a node does. */
+final class NodeProcess implements CoreHost, CoreTransport {
+    static final long TICK_NANOS = 10 * Scheduler.MILLISECOND;
+    private static final long DISK_STALL_LIMIT_NANOS = 2000 * Scheduler.MILLISECOND;
+
+    final Machine machine;
+    final Rejoin<StandInRaft.Reply> rejoin;
+    final StandInRaft raft;
+    final VoterCore core;
+
+    private final SimulatedCluster cluster;
+    private final PeerStatus.Profile profile;
+    private final int committedBeforeStart;
+    private final List<Runnable> whilePaused = new ArrayList<>();
+    private final List<Runnable> awaitingSync = new ArrayList<>();
+    private boolean paused;
+    private long awakeNanos;
+    private long writeBeganNanos;
+    private long salesSequenced;
+    private boolean salesWait;
+    private boolean confirming;
+
+    NodeProcess(Machine machine, SimulatedCluster cluster) {
+        this.machine = machine;
+        this.cluster = cluster;
+        committedBeforeStart = cluster.checker.committedCount();
+        profile = new PeerStatus.Profile(null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum);
+        Standing standing = machine.disk.lostData() ? Standing.LOST_DATA : Standing.UNCONFIRMED;
+        rejoin = new Rejoin<>(machine.id, new Incarnation(cluster.time.nextSerial(), standing), cluster.quorum);
+        raft = new StandInRaft(this, cluster);
+        if (machine.seal != null && machine.disk.isNoOlderThan(machine.seal.disk())) rejoin.onSealMatched(machine.seal.sealedAt());
+        else machine.seal = null;
+        var env = new Environment(machine.id, cluster.electionTimeoutNanos, cluster.quorum, rejoin, raft, this, this);
+        core = new VoterCore(env, new PeerPoller(this, rejoin, this::nanos));
+        after(cluster.random.nextLong(1, TICK_NANOS), this::tick);
+    }
+
+    private void tick() {
+        awakeNanos += TICK_NANOS;
+        core.tick();
+        raft.tick();
+        if (!confirming && rejoin.isDueConfirmation(raft.durableIndex())) {
+            confirming = true;
+            after(cluster.syncNanos(), this::confirm);
+        }
+        after(TICK_NANOS, this::tick);
+    }
+
+    private void confirm() {
+        cluster.checker.onConfirmed(machine, committedBeforeStart);
+        rejoin.raiseTo(Standing.CONFIRMED);
+        store(machine.disk.whole());
+    }
+
+    /** Runs one step now, or after a pause, or never if this process has died. */
+    void run(Runnable step) {
+        if (!equals(machine.process)) return;
+        if (paused) whilePaused.add(step);
+        else step.run();
+    }
+
+    void after(long delayNanos, Runnable step) {
+        cluster.time.after(delayNanos, () -> run(step));
+    }
+
+    void pause() {
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        whilePaused.forEach(step -> after(0, step));
+        whilePaused.clear();
+    }
+
+    /** Runs {@code write} once the disk gets to it. A crash before then loses it. */
+    void sync(Runnable write) {
+        awaitingSync.add(write);
+        if (awaitingSync.size() > 1) return;
+        writeBeganNanos = awakeNanos;
+        after(cluster.syncNanos(), this::finishSync);
+    }
+
+    private void finishSync() {
+        if (machine.diskStalled || machine.diskFull) {
+            after(TICK_NANOS, this::finishSync);
+            return;
+        }
+        List<Runnable> writes = List.copyOf(awaitingSync);
+        awaitingSync.clear();
+        writes.forEach(Runnable::run);
+    }
+
+    /** Only a confirmed process makes a seal, and a sealed one keeps it up. */
+    void store(Disk next) {
+        machine.disk = next;
+        if (rejoin.standing() == Standing.CONFIRMED) machine.seal = new Machine.Seal(next, Entry.endOf(next.log()));
+        else if (machine.seal != null) machine.seal = new Machine.Seal(next, machine.seal.sealedAt());
+    }
+
+    boolean leads() {
+        return raft.leadingTerm() != 0 && raft.leadingTerm() != core.resignedTerm();
+    }
+
+    /** A client's append. It is refused unless this node leads and is ready. */
+    void sell() {
+        if (!raft.isInOffice() || !raft.hasStarted(raft.term()) || !machine.isConfirmed() || machine.cannotServe || machine.diskFull) return;
+        salesWait = machine.sequencerStuck;
+        if (salesWait) return;
+        salesSequenced++;
+        raft.proposeSale();
+    }
+
+    /** A client's fresh read. */
+    void read(Consumer<Completion> onEnd) {
+        int owed = cluster.checker.committedCount();
+        core.readIndex(result -> {
+            if (result instanceof Completion.Succeeded(long index)) cluster.checker.onRead(machine.id, index, owed);
+            onEnd.accept(result);
+        });
+    }
+
+    /** Without accepting a loss, so a node that knows of one refuses. */
+    void vouch() {
+        if (rejoin.standing() != Standing.LOST_DATA) rejoin.raiseTo(Standing.VOUCHED);
+    }
+
+    @Override
+    public long nanos() {
+        return awakeNanos;
+    }
+
+    @Override
+    public Health diskHealth() {
+        if (pendingWriteNanos() > DISK_STALL_LIMIT_NANOS) return Health.STALLED;
+        return machine.diskFull ? Health.IMPAIRED : Health.FIT;
+    }
+
+    @Override
+    public long pendingWriteNanos() {
+        return awaitingSync.isEmpty() ? 0 : awakeNanos - writeBeganNanos;
+    }
+
+    @Override
+    public boolean canServeAppends() {
+        return !machine.cannotServe;
+    }
+
+    @Override
+    public boolean hasAppendsWaiting() {
+        return salesWait && machine.sequencerStuck;
+    }
+
+    @Override
+    public long sequencingProgress() {
+        return salesSequenced;
+    }
+
+    @Override
+    public PeerStatus.Profile profile() {
+        return profile;
+    }
+
+    @Override
+    public void warn(String message) {
+        cluster.note(message);
+    }
+
+    @Override
+    public Collection<String> peers() {
+        return cluster.others(machine).stream().map(other -> other.id).toList();
+    }
+
+    @Override
+    public void send(Heartbeat heartbeat, Consumer<@Nullable HeartbeatResponse> onResponse) {
+        cluster.heartbeats++;
+        cluster.network.<HeartbeatResponse>call(this, heartbeat.addressee(), (peer, reply) -> reply.accept(peer.core.onHeartbeat(heartbeat)), onResponse);
+    }
+
+    @Override
+    public void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus) {
+        cluster.polls++;
+        cluster.network.<PeerStatus>call(this, peer, (asked, reply) -> reply.accept(asked.core.status()), onStatus);
+    }
+
+    @Override
+    public String toString() {
+        return "%s, %s, commit index %d".formatted(core.status(), raft.role(), raft.commitIndex());
+    }
+}

@@ -1,0 +1,160 @@
+package io.kestrel.consensus.simulation;
+
+import java.util.ArrayList;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.core.MembershipChange;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.SplittableRandom;
+import java.util.List;
+import java.util.stream.Stream;
+import io.kestrel.consensus.core.Completion;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+
+/** Machines, their network and their clients. Every process is offered a sale and a fresh read again and again. */
+final class SimulatedCluster {
+    private static final long CLIENT_INTERVAL_NANOS = 20 * Scheduler.MILLISECOND;
+    private static final int NOTES_SHOWN = 40;
+
+    final Scheduler time = new Scheduler();
+    final Network network = new Network(this);
+    final SafetyChecker checker = new SafetyChecker(this);
+    final List<Machine> machines = new ArrayList<>();
+    final List<String> notes = new ArrayList<>();
+    final SplittableRandom random;
+    final Quorum quorum;
+    final long electionTimeoutNanos;
+
+    Bug bug = Bug.NONE;
+    Runnable whenVotersChange = () -> {};
+    boolean hasClients = true;
+    boolean dropsBarriers;
+    long heartbeats;
+    long polls;
+
+    private final long seed;
+
+    SimulatedCluster(long seed, int voters, Quorum quorum, Duration electionTimeout) {
+        this.seed = seed;
+        this.quorum = quorum;
+        random = new SplittableRandom(seed);
+        electionTimeoutNanos = electionTimeout.toNanos();
+        Voters founders = Voters.of(IntStream.rangeClosed(1, voters).mapToObj(i -> "n" + i).toList());
+        for (String id : founders.all()) machines.add(new Machine(id, Disk.founded(founders), this));
+        machines.forEach(Machine::start);
+        time.after(0, this::offerWork);
+    }
+
+    /** With the default settings, and already serving. */
+    static SimulatedCluster of(long seed, int voters) {
+        var cluster = new SimulatedCluster(seed, voters, Quorum.LARGEST_MINORITY, Duration.ofMillis(600));
+        cluster.awaitHealth();
+        cluster.runFor(1000);
+        return cluster;
+    }
+
+    private void offerWork() {
+        for (Machine machine : machines) {
+            if (!hasClients || !(machine.process instanceof NodeProcess process)) continue;
+            process.after(random.nextLong(CLIENT_INTERVAL_NANOS), process::sell);
+            process.after(random.nextLong(CLIENT_INTERVAL_NANOS), () -> process.read(_ -> {}));
+        }
+        time.after(CLIENT_INTERVAL_NANOS, this::offerWork);
+    }
+
+    /** Empty and running, and not a voter. */
+    Machine newMachine() {
+        var machine = new Machine("n" + (machines.size() + 1), Disk.EMPTY, this);
+        machines.add(machine);
+        machine.start();
+        return machine;
+    }
+
+    Machine machine(String id) {
+        return machines.get(Integer.parseInt(id, 1, id.length(), 10) - 1);
+    }
+
+    List<Machine> others(Machine machine) {
+        return machines.stream().filter(other -> !other.equals(machine)).toList();
+    }
+
+    /** Of the highest term, once there is one. */
+    Machine leader() {
+        await("a leader", 30_000, () -> machines.stream().anyMatch(Machine::leads));
+        return machines.stream().filter(Machine::leads).max(Comparator.comparingLong(machine -> machine.running().raft.term())).orElseThrow();
+    }
+
+    /** An operator's request. The list gets its outcome. */
+    List<Completion> ask(Machine machine, MembershipChange.Kind kind, String id) {
+        List<Completion> outcome = new ArrayList<>();
+        NodeProcess process = machine.running();
+        process.run(() -> process.core.change(new MembershipChange.Command(kind, id, id), outcome::add));
+        return outcome;
+    }
+
+    Completion awaitEnd(List<Completion> outcome) {
+        await("a request to end", 30_000, () -> !outcome.isEmpty());
+        return outcome.getFirst();
+    }
+
+    void runFor(long millis) {
+        time.runUntil(() -> false, millis * Scheduler.MILLISECOND);
+    }
+
+    /** Returns how many milliseconds it took. */
+    long await(String what, long limitMillis, BooleanSupplier condition) {
+        long startNanos = time.nowNanos();
+        if (!time.runUntil(condition, limitMillis * Scheduler.MILLISECOND))
+            throw new AssertionError("waited %d ms for %s%s".formatted(limitMillis, what, describe()));
+        return (time.nowNanos() - startNanos) / Scheduler.MILLISECOND;
+    }
+
+    /** Until every voter is confirmed, and a sale has committed since. */
+    void awaitHealth() {
+        await("every voter to be confirmed", 30_000, () -> checker.committedCount() > 0
+                && checker.voters().all().stream().allMatch(id -> machine(id).isConfirmed()));
+        long before = checker.sales();
+        await("a sale", 30_000, () -> checker.sales() > before);
+    }
+
+    /** The longest time without a committed sale, in the coming {@code millis}. */
+    long longestGapMillis(long millis) {
+        long longest = 0;
+        for (long end = time.nowNanos() + millis * Scheduler.MILLISECOND; time.nowNanos() < end; ) {
+            long before = checker.sales();
+            long startNanos = time.nowNanos();
+            time.runUntil(() -> checker.sales() > before, end - startNanos);
+            longest = Math.max(longest, time.nowNanos() - startNanos);
+        }
+        return longest / Scheduler.MILLISECOND;
+    }
+
+    long syncNanos() {
+        boolean slow = random.nextDouble() < 4 * network.unreliability;
+        return random.nextLong(1, (slow ? 100 : 2) * Scheduler.MILLISECOND);
+    }
+
+    boolean has(Bug planted) {
+        return bug == planted;
+    }
+
+    void onVotersChanging() {
+        whenVotersChange.run();
+    }
+
+    void note(String event) {
+        notes.add(time.nowNanos() / Scheduler.MILLISECOND + " ms: " + event);
+    }
+
+    String describe() {
+        return Stream.of(
+                        List.of(", with seed " + seed + ", at " + time.nowNanos() / Scheduler.MILLISECOND + " ms"),
+                        notes.subList(Math.max(0, notes.size() - NOTES_SHOWN), notes.size()),
+                        machines.stream().map(Machine::toString).toList())
+                .flatMap(List::stream)
+                .collect(Collectors.joining("\n"));
+    }
+}
