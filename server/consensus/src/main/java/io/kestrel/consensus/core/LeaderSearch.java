@@ -23,6 +23,7 @@ final class LeaderSearch {
     private final PreVote preVote;
     private long restedNanos;
     private long restedRound;
+    private String lostLeader = "";
     private boolean standing;
     private boolean removed;
 
@@ -45,12 +46,14 @@ final class LeaderSearch {
     }
 
     /** There is a leader, or an election is under way. Boot ids are still kept fresh, for the next campaign's roster. */
-    void rest(boolean hasLeader) {
+    void rest(@Nullable String leader) {
         poller.pollEvery(RESTING_INTERVAL_NANOS, () -> {});
         restedNanos = env.now();
         restedRound = poller.round();
         preVote.reset();
-        if (hasLeader) removed = false;
+        if (leader == null) return;
+        lostLeader = leader;
+        removed = false;
     }
 
     /** Whether this node could form a working cluster without its leader. The leader cannot see that for itself. */
@@ -67,7 +70,7 @@ final class LeaderSearch {
         // An older status could speak of a loss of leader that has been mended since.
         Map<String, PeerStatus> peers = poller.askedAfter(restedRound, env.now() - 3 * env.electionTimeoutNanos());
         if (peers.values().stream().anyMatch(peer -> goesOnWithout(peer, own))) removed = true;
-        if (!preVote.shouldStand(own, peers, env.now())) return;
+        if (!preVote.shouldStand(own, peers, lostLeader, env.now())) return;
 
         standing = true;
         long highestTerm = peers.values().stream().mapToLong(PeerStatus::term).reduce(own.term(), Math::max);

@@ -49,8 +49,11 @@ final class PreVote {
         timeoutNanos = electionTimeoutNanos;
     }
 
-    /** @param peers their statuses since this node lost its leader */
-    boolean shouldStand(PeerStatus own, Map<String, PeerStatus> peers, long nowNanos) {
+    /**
+     * @param peers their statuses since this node lost its leader
+     * @param lostLeader empty if it has known none
+     */
+    boolean shouldStand(PeerStatus own, Map<String, PeerStatus> peers, String lostLeader, long nowNanos) {
         Map<String, PeerStatus> all = new TreeMap<>(peers);
         all.put(own.id(), own);
         if (!wouldWin(own, all)) {
@@ -60,10 +63,8 @@ final class PreVote {
         if (!wouldWin) wouldWinSinceNanos = nowNanos;
         wouldWin = true;
         // The lost leader is not waited for, but any other voter may be better placed and about to answer.
-        long unheard = own.voters().all().stream()
-                .filter(voter -> !all.containsKey(voter))
-                .count();
-        long waitNanos = unheard > 1 ? GRACE_NANOS : 0;
+        boolean allHeard = own.voters().all().stream().allMatch(voter -> all.containsKey(voter) || voter.equals(lostLeader));
+        long waitNanos = allHeard ? 0 : GRACE_NANOS;
         if (claim(own, all) != Claim.FIT && !peers.isEmpty()) waitNanos = UNFIT_GRACE_NANOS;
         for (PeerStatus peer : peers.values()) waitNanos += headStartNanos(peer, own, all);
         return nowNanos - wouldWinSinceNanos >= waitNanos;

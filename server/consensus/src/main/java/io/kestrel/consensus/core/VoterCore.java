@@ -48,7 +48,7 @@ public final class VoterCore {
         reviewHandOver();
         if (change != null) change.tick();
         if (wantsLeader()) search.search();
-        else search.rest(timer.leader() != null);
+        else search.rest(timer.leader());
         wellConnected = SlowLeaderDetector.isWellConnected(env, poller);
         reachesFitMajority = search.reachesFitMajorityWithout(timer.leader());
     }

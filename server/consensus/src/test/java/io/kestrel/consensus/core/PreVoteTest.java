@@ -40,7 +40,7 @@ class PreVoteTest {
         Map<String, PeerStatus> byId = Stream.of(peers).collect(Collectors.toMap(PeerStatus::id, peer -> peer));
         long start = 77;
         return LongStream.iterate(0, wait -> wait < 10 * TIMEOUT, wait -> wait + TIMEOUT / 60)
-                .filter(wait -> preVote.shouldStand(own, byId, start + wait))
+                .filter(wait -> preVote.shouldStand(own, byId, "n3", start + wait))
                 .findFirst()
                 .orElse(-1);
     }

@@ -1,5 +1,7 @@
 package io.kestrel.consensus.simulation;
 
+import io.kestrel.consensus.core.Health;
+
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.Objects;
@@ -27,6 +29,9 @@ final class Machine {
 
     /** As with a wrong MTU: all that it sends arrives, except sales. */
     boolean dropsLargePackets;
+
+    /** Added to each sync. */
+    long slowDiskNanos;
 
     /** Added to all that it sends. */
     long extraDelayNanos;
@@ -65,12 +70,17 @@ final class Machine {
         cannotServe = false;
         sequencerStuck = false;
         dropsLargePackets = false;
+        slowDiskNanos = 0;
         extraDelayNanos = 0;
         if (process != null) process.resume();
     }
 
     boolean leads() {
         return process != null && process.leads();
+    }
+
+    Health health() {
+        return running().core.status().health();
     }
 
     boolean isConfirmed() {

@@ -100,7 +100,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
         awaitingSync.add(write);
         if (awaitingSync.size() > 1) return;
         writeBeganNanos = awakeNanos;
-        after(cluster.syncNanos(), this::finishSync);
+        after(cluster.syncNanos() + machine.slowDiskNanos, this::finishSync);
     }
 
     private void finishSync() {

@@ -1,5 +1,9 @@
 package io.kestrel.consensus.simulation;
 
+import java.util.stream.LongStream;
+
+import java.util.function.ToLongFunction;
+
 import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,10 +15,15 @@ class RandomFaultsTest {
     @ParameterizedTest
     @CsvSource({"3, 1, 0", "5, 2, 0", "3, 1, 2"})
     void nothingCommittedIsLostNoReadIsStaleAndTheClusterHeals(int voters, int tolerance, int spareMachines) {
-        List<SafetyChecker> runs = Seeds.of(150)
+        List<SafetyChecker> runs = Seeds.of(400)
                 .mapToObj(seed -> run(seed, voters, tolerance, spareMachines, Bug.NONE).checker)
                 .toList();
-        System.out.println("STAT " + voters + " " + runs.stream().mapToLong(SafetyChecker::sales).sum() + " " + runs.stream().mapToLong(SafetyChecker::reads).sum() + " " + runs.stream().mapToLong(run -> run.leaders().size()).sum()+ " " + runs.stream().mapToLong(SafetyChecker::changesOfVoters).sum());
+
+        // A run in which nothing happens would pass too.
+        assertThat(sum(runs, SafetyChecker::sales)).isGreaterThan(20L * runs.size());
+        assertThat(sum(runs, SafetyChecker::reads)).isGreaterThan(20L * runs.size());
+        assertThat(sum(runs, run -> run.leaders().size())).isGreaterThan(2L * runs.size());
+        if (spareMachines > 0) assertThat(sum(runs, SafetyChecker::changesOfVoters)).isGreaterThanOrEqualTo(runs.size() / 4);
     }
 
     @Test
@@ -24,23 +33,28 @@ class RandomFaultsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "VOTES_ARE_NOT_HELD, 3, 1, leads without a committed entry",
-        "ACKS_ARE_NOT_HELD, 3, 1, ",
-        "LEADERS_START_AT_ONCE, 3, 1, ",
-        "COMMITS_ARE_BELIEVED_BY_INDEX, 3, 1, applied another entry",
-        "APPLIED_COUNTS_AS_DURABLE, 3, 1, confirmed on an old disk",
-        "OLD_DISKS_ARE_VOUCHED_FOR, 3, 1, leads without a committed entry"
+        "VOTES_ARE_NOT_HELD, leads without a committed entry",
+        "ACKS_ARE_NOT_HELD, applied another entry",
+        "LEADERS_START_AT_ONCE, missed a commit",
+        "COMMITS_ARE_BELIEVED_BY_INDEX, applied another entry",
+        "APPLIED_COUNTS_AS_DURABLE, confirmed on an old disk",
+        "OLD_DISKS_ARE_VOUCHED_FOR, leads without a committed entry"
     })
-    void aPlantedBugIsCaught(Bug bug, int voters, int tolerance, String complaint) {
-        for (long seed = 0; seed < 1500; seed++) {
-            try {
-                run(seed, voters, tolerance, 0, bug);
-            } catch (AssertionError caught) {
-                System.out.println("STAT " + bug + " " + caught.getMessage().lines().findFirst());
-                return;
-            }
+    void aPlantedBugIsCaught(Bug bug, String complaint) {
+        assertThat(LongStream.range(0, 5000).anyMatch(seed -> failureOf(seed, bug).contains(complaint))).isTrue();
+    }
+
+    private static String failureOf(long seed, Bug bug) {
+        try {
+            run(seed, 3, 1, 0, bug);
+            return "";
+        } catch (AssertionError failure) {
+            return String.valueOf(failure.getMessage());
         }
-        System.out.println("STAT " + bug + " missed");
+    }
+
+    private static long sum(List<SafetyChecker> runs, ToLongFunction<SafetyChecker> count) {
+        return runs.stream().mapToLong(count).sum();
     }
 
     private static SimulatedCluster run(long seed, int voters, int tolerance, int spareMachines, Bug bug) {

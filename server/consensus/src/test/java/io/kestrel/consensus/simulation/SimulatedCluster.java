@@ -87,6 +87,20 @@ final class SimulatedCluster {
         return machines.stream().filter(Machine::leads).max(Comparator.comparingLong(machine -> machine.running().raft.term())).orElseThrow();
     }
 
+    /** The other voters, when all machines vote. */
+    List<Machine> followers() {
+        return others(leader());
+    }
+
+    /** Returns how many milliseconds it took. */
+    long awaitLeader(Machine machine) {
+        return await(machine.id + " to lead", 30_000, machine::leads);
+    }
+
+    long countNotes(String part) {
+        return notes.stream().filter(note -> note.contains(part)).count();
+    }
+
     /** An operator's request. The list gets its outcome. */
     List<Completion> ask(Machine machine, MembershipChange.Kind kind, String id) {
         List<Completion> outcome = new ArrayList<>();

@@ -1,0 +1,214 @@
+package io.kestrel.consensus.simulation;
+
+import io.kestrel.consensus.core.Heartbeat;
+import io.kestrel.consensus.core.Health;
+import org.junit.jupiter.api.Test;
+import io.kestrel.consensus.core.MembershipChange;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** When a leader gives way, to whom, and when it stays. Times are simulated, and so exact. */
+class FitnessScenariosTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, 3);
+    private final Machine leader = cluster.leader();
+    private final Machine one = cluster.followers().getFirst();
+    private final Machine other = cluster.followers().getLast();
+
+    @Test
+    void aLeaderThatCannotServeHandsOverAfterAMomentToOneThatCan() {
+        one.cannotServe = true;
+        leader.cannotServe = true;
+
+        assertThat(cluster.awaitLeader(other)).isBetween(100L, 140L);
+        assertThat(cluster.countNotes("hands leadership to " + other.id + ": it is not ready for appends")).isOne();
+        assertThat(leader.running().core.impairment()).isNotNull();
+        assertThat(other.running().core.impairment()).isNull();
+    }
+
+    @Test
+    void aHiccupCostsNoElection() {
+        for (int i = 0; i < 5; i++) {
+            leader.cannotServe = true;
+            cluster.runFor(80);
+            leader.cannotServe = false;
+            cluster.runFor(20);
+        }
+        assertLeaderStays();
+    }
+
+    @Test
+    void withNobodyFitterTheLeaderStays() {
+        cluster.machines.forEach(machine -> machine.cannotServe = true);
+        assertLeaderStays();
+    }
+
+    @Test
+    void aVoterWithNoIndexLosesAColdStart() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        cluster.machines.forEach(Machine::cutPower);
+        leader.cannotServe = true;
+        leader.start();
+        cluster.runFor(100);
+        one.start();
+        other.start();
+
+        assertThat(cluster.leader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void ifOnlyItsLogCanWinAColdStartItLeadsAndThenHandsOver() {
+        cluster.network.isolate(leader);
+        cluster.runFor(100);
+        cluster.machines.forEach(Machine::cutPower);
+        cluster.network.mend();
+        leader.cannotServe = true;
+        cluster.machines.forEach(Machine::start);
+
+        assertThat(cluster.leader()).isSameAs(leader);
+        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads())).isBetween(600L, 750L);
+    }
+
+    @Test
+    void aFollowerThatIsFarBehindIsUnfit() {
+        one.running().core.onHeartbeat(new Heartbeat(leader.id, one.id, 1, one.running().raft.appliedIndex() + 1024, false));
+        assertThat(one.health()).isEqualTo(Health.FIT);
+        one.running().core.onHeartbeat(new Heartbeat(leader.id, one.id, 1, one.running().raft.appliedIndex() + 1025, false));
+        assertThat(one.health()).isEqualTo(Health.IMPAIRED);
+    }
+
+    @Test
+    void aSlowWriteMakesAVoterUnfitAndThenStalled() {
+        one.diskStalled = true;
+
+        assertThat(cluster.await("it to be unfit", 1000, () -> one.health() == Health.IMPAIRED)).isBetween(300L, 350L);
+        assertThat(cluster.await("it to be stalled", 3000, () -> one.health() == Health.STALLED)).isEqualTo(1700);
+    }
+
+    @Test
+    void aStalledLeaderHandsOverIfItsLogHasReachedTheOthers() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        leader.sequencerStuck = true;
+        leader.running().sell();
+
+        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads())).isBetween(900L, 950L);
+        assertThat(cluster.countNotes("hands leadership")).isOne();
+    }
+
+    @Test
+    void andResignsIfNot() {
+        leader.dropsLargePackets = true;
+
+        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads())).isBetween(900L, 1000L);
+        assertThat(cluster.countNotes("hands leadership")).isZero();
+    }
+
+    @Test
+    void besideADeadVoterAStalledLeaderStillHandsOver() {
+        one.kill();
+        leader.sequencerStuck = true;
+
+        assertThat(cluster.awaitLeader(other)).isLessThan(1000);
+    }
+
+    @Test
+    void aHandoverThatDoesNotEndBecomesAResignation() {
+        one.kill();
+        leader.dropsLargePackets = true;
+        cluster.await("a handover", 1000, () -> cluster.countNotes("hands leadership") > 0);
+
+        assertThat(cluster.await("it to resign", 1000, () -> !leader.leads())).isEqualTo(600);
+        assertThat(cluster.countNotes("hands leadership")).isOne();
+    }
+
+    @Test
+    void aSuccessorThatHasJustDiedIsPassedOver() {
+        other.kill();
+        other.start();
+        cluster.awaitHealth();
+        leader.cannotServe = true;
+        cluster.runFor(95);
+        one.kill();
+
+        assertThat(cluster.awaitLeader(other)).isLessThan(60);
+        assertThat(cluster.countNotes("gives up")).isZero();
+    }
+
+    @Test
+    void whenTheFollowersDisksAreToBlameTheLeaderStays() {
+        one.diskStalled = true;
+        other.diskStalled = true;
+        assertLeaderStays();
+    }
+
+    @Test
+    void soItDoesWithOneFitFollowerOfFour() {
+        var five = SimulatedCluster.of(1, 5);
+        five.followers().subList(0, 3).forEach(follower -> follower.diskStalled = true);
+        five.runFor(5000);
+        assertThat(five.countNotes("stands") + five.countNotes("appends wait")).isOne();
+    }
+
+    @Test
+    void aLeaderThatStalledIsUnfitForLongerEachTimeAndThenSuspect() {
+        assertThat(penaltyAfterAStall()).isBetween(5900L, 6000L);
+        assertThat(penaltyAfterAStall()).isBetween(11_900L, 12_000L);
+        assertThat(leader.health()).isEqualTo(Health.SUSPECT);
+        cluster.runFor(24_000);
+        assertThat(penaltyAfterAStall()).isBetween(5900L, 6000L);
+    }
+
+    private long penaltyAfterAStall() {
+        cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.TRANSFER, leader.id));
+        leader.sequencerStuck = true;
+        cluster.await("it to give way", 2000, () -> !leader.leads());
+        leader.sequencerStuck = false;
+        long millis = cluster.await("the penalty to end", 60_000, () -> leader.health() != Health.IMPAIRED);
+        cluster.runFor(100);
+        return millis;
+    }
+
+    @Test
+    void aSuspectIsTheLastToSucceedThoughItHasRunLongest() {
+        for (Machine follower : List.of(one, other)) {
+            follower.kill();
+            follower.start();
+            cluster.awaitHealth();
+        }
+        penaltyAfterAStall();
+
+        cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.TRANSFER, ""));
+
+        assertThat(cluster.checker.leaders()).containsExactly(leader.id, one.id, other.id);
+    }
+
+    @Test
+    void aLeaderWithSlowLinksHandsOverAfterSixTimeouts() {
+        leader.extraDelayNanos = 130 * Scheduler.MILLISECOND;
+
+        assertThat(cluster.await("a successor", 10_000, () -> one.leads() || other.leads())).isBetween(4200L, 4800L);
+        assertThat(cluster.countNotes("gives up")).isZero();
+    }
+
+    @Test
+    void butNotWhileTheyAreWithinAFifthOfTheTimeout() {
+        leader.extraDelayNanos = 105 * Scheduler.MILLISECOND;
+        assertLeaderStays();
+    }
+
+    @Test
+    void norToAFollowerThatWouldDoLittleBetter() {
+        leader.extraDelayNanos = 90 * Scheduler.MILLISECOND;
+        one.extraDelayNanos = 45 * Scheduler.MILLISECOND;
+        other.extraDelayNanos = 45 * Scheduler.MILLISECOND;
+        assertLeaderStays();
+    }
+
+    private void assertLeaderStays() {
+        cluster.runFor(8000);
+        assertThat(leader.leads()).as(cluster::describe).isTrue();
+        assertThat(cluster.checker.leaders()).containsExactly(leader.id);
+        assertThat(cluster.countNotes("hands leadership")).isZero();
+    }
+}

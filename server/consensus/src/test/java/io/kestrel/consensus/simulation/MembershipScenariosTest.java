@@ -1,0 +1,241 @@
+package io.kestrel.consensus.simulation;
+
+import io.kestrel.consensus.core.Completion;
+import org.junit.jupiter.api.Test;
+import io.kestrel.consensus.core.MembershipChange;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static io.kestrel.consensus.core.MembershipChange.Kind.ADD;
+import static io.kestrel.consensus.core.MembershipChange.Kind.REMOVE;
+import static io.kestrel.consensus.core.MembershipChange.Kind.TRANSFER;
+
+/** An operator's requests, and what can go wrong with each. Times are simulated, and so exact. */
+class MembershipScenariosTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, 3);
+    private final Machine leader = cluster.leader();
+    private final Machine one = cluster.followers().getFirst();
+    private final Machine other = cluster.followers().getLast();
+
+    private Completion ask(MembershipChange.Kind kind, String id) {
+        return cluster.awaitEnd(cluster.ask(cluster.leader(), kind, id));
+    }
+
+    private static void assertRefused(Completion outcome, String reason) {
+        assertThat(outcome).isInstanceOfSatisfying(Completion.TryLater.class, refusal -> assertThat(refusal.reason()).contains(reason));
+    }
+
+    @Test
+    void aNewcomerVotesOnlyOnceItCouldTakeOverHoweverLongThatTakes() {
+        Machine newcomer = cluster.newMachine();
+        newcomer.cannotServe = true;
+        List<Completion> added = cluster.ask(leader, ADD, newcomer.id);
+        cluster.runFor(20_000);
+        assertThat(newcomer.isConfirmed()).isTrue();
+        assertThat(leader.running().raft.voters().all()).hasSize(3);
+        assertRefused(ask(REMOVE, one.id), "one at a time");
+
+        newcomer.cannotServe = false;
+
+        assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
+        assertThat(cluster.checker.voters().current()).hasSize(4);
+    }
+
+    @Test
+    void aRepeatedAdditionWaitsForThatToo() {
+        one.cannotServe = true;
+        cluster.runFor(100);
+        List<Completion> added = cluster.ask(leader, ADD, one.id);
+        cluster.runFor(2000);
+        assertThat(added).isEmpty();
+
+        one.cannotServe = false;
+
+        assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
+        assertThat(ask(ADD, leader.id)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
+    void aBarrierThatFailsWhileRaftWaitsForTheNewcomerBlocksNothing() {
+        cluster.hasClients = false;
+        Machine newcomer = cluster.newMachine();
+        List<Completion> added = cluster.ask(leader, ADD, newcomer.id);
+        cluster.await("it to be confirmed", 1000, newcomer::isConfirmed);
+
+        cluster.dropsBarriers = true;
+        cluster.runFor(1000);
+        cluster.dropsBarriers = false;
+        int entries = cluster.checker.committedCount();
+
+        assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
+        assertThat(cluster.checker.committedCount()).as("one barrier, and the change").isEqualTo(entries + 3);
+        assertThat(ask(REMOVE, one.id)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
+    void anAdditionWhoseFirstBarrierFailsCanBeRepeated() {
+        Machine newcomer = cluster.newMachine();
+        cluster.dropsBarriers = true;
+        assertRefused(ask(ADD, newcomer.id), "Raft refused");
+        cluster.dropsBarriers = false;
+        assertThat(ask(ADD, newcomer.id)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
+    void aNewcomerThatFallsSilentIsGivenUpAndNoLongerFed() {
+        Machine newcomer = cluster.newMachine();
+        newcomer.cannotServe = true;
+        List<Completion> added = cluster.ask(leader, ADD, newcomer.id);
+        cluster.runFor(1000);
+        cluster.network.isolate(newcomer);
+
+        assertThat(cluster.await("the end", 20_000, () -> !added.isEmpty())).isBetween(15_000L, 16_000L);
+        assertRefused(added.getFirst(), "stopped answering");
+        long held = newcomer.running().raft.lastIndex();
+        cluster.network.mend();
+        cluster.runFor(3000);
+        assertThat(newcomer.running().raft.lastIndex()).isEqualTo(held);
+        assertThat(newcomer.running().core.knownLeader()).isNull();
+    }
+
+    @Test
+    void aNewcomerWhoseDiskIsStalledIsRefused() {
+        Machine newcomer = cluster.newMachine();
+        newcomer.diskStalled = true;
+        assertRefused(ask(ADD, newcomer.id), "disk is stalled");
+    }
+
+    @Test
+    void anAdditionEndsWithItsLeader() {
+        Machine newcomer = cluster.newMachine();
+        newcomer.cannotServe = true;
+        List<Completion> added = cluster.ask(leader, ADD, newcomer.id);
+        cluster.runFor(1000);
+
+        leader.cannotServe = true;
+
+        assertRefused(cluster.awaitEnd(added), "the leader changed");
+    }
+
+    @Test
+    void aVoterIsRemovedOnlyIfTheRestAnswer() {
+        one.kill();
+        assertRefused(ask(REMOVE, other.id), "Remove a dead voter first");
+        assertThat(ask(REMOVE, one.id)).isEqualTo(Completion.DONE);
+        assertThat(ask(REMOVE, one.id)).as("repeated").isEqualTo(Completion.DONE);
+        assertThat(ask(REMOVE, other.id)).isEqualTo(Completion.DONE);
+        assertThat(ask(REMOVE, leader.id)).isEqualTo(new Completion.Impossible(leader.id + " is the only voter"));
+        assertThat(ask(TRANSFER, "")).isEqualTo(new Completion.Impossible(leader.id + " is the only voter"));
+    }
+
+    @Test
+    void aVoterThatWasRemovedWhileAwayFindsOutAndCanComeBack() {
+        cluster.network.isolate(one);
+        ask(REMOVE, one.id);
+        cluster.runFor(2000);
+        assertThat(one.running().core.isRemoved()).isFalse();
+
+        cluster.network.mend();
+        cluster.await("it to find out", 2000, one.running().core::isRemoved);
+
+        assertThat(ask(ADD, one.id)).isEqualTo(Completion.DONE);
+        assertThat(one.running().core.isRemoved()).isFalse();
+        assertThat(cluster.countNotes("stands")).isOne();
+    }
+
+    @Test
+    void aFollowerThatHasMerelyLostItsLeaderIsNotRemoved() {
+        cluster.network.cut(leader, one);
+        cluster.runFor(2000);
+        assertThat(one.running().core.isRemoved()).isFalse();
+    }
+
+    @Test
+    void aLeaderLeavesItsOwnRemovalToItsSuccessor() {
+        Completion outcome = ask(REMOVE, leader.id);
+
+        assertThat(outcome).isEqualTo(new Completion.AskSuccessor(cluster.leader().id));
+        assertThat(cluster.checker.voters().current()).hasSize(3);
+        assertThat(ask(REMOVE, leader.id)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
+    void aLeaderThatAloneHoldsTheEntryThatRemovesItStandsAgain() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        StandInRaft raft = leader.running().raft;
+        raft.changeVoters(raft.term(), List.of(one.id, other.id), _ -> {});
+        long jointIndex = raft.lastIndex() + 1;
+        cluster.await("the joint entry to commit", 100, () -> raft.commitIndex() == jointIndex);
+        cluster.network.isolate(leader);
+        cluster.runFor(100);
+        cluster.machines.forEach(Machine::cutPower);
+        cluster.network.mend();
+        cluster.machines.forEach(Machine::start);
+        cluster.hasClients = true;
+
+        cluster.await("the change to end", 5000, () -> cluster.checker.changesOfVoters() == 1);
+        cluster.awaitHealth();
+        assertThat(cluster.leader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void leadershipGoesWhereItIsSentAndNowhereElse() {
+        assertThat(ask(TRANSFER, leader.id)).isEqualTo(Completion.DONE);
+        assertThat(ask(TRANSFER, "n9")).isInstanceOf(Completion.Impossible.class);
+        assertRefused(cluster.awaitEnd(cluster.ask(one, TRANSFER, other.id)), "no leader");
+        assertThat(ask(TRANSFER, other.id)).isEqualTo(Completion.DONE);
+        assertThat(ask(TRANSFER, "")).isEqualTo(Completion.DONE);
+
+        assertThat(cluster.checker.leaders()).hasSize(3).startsWith(leader.id, other.id);
+    }
+
+    @Test
+    void aTransferWaitsOneTimeoutForItsTargetToBeFit() {
+        one.cannotServe = true;
+        other.cannotServe = true;
+        cluster.runFor(100);
+        List<Completion> outcome = cluster.ask(leader, TRANSFER, one.id);
+        assertThat(cluster.await("the end", 1000, () -> !outcome.isEmpty())).isBetween(600L, 620L);
+        assertRefused(outcome.getFirst(), one.id + " is not ready to lead");
+        assertRefused(ask(TRANSFER, ""), "no other voter is ready to lead");
+
+        List<Completion> second = cluster.ask(leader, TRANSFER, one.id);
+        cluster.runFor(300);
+        one.cannotServe = false;
+        assertThat(cluster.awaitEnd(second)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
+    void aTransferToAVoterThatNeverGetsLevelEndsAndTheLeaderGoesOn() {
+        leader.dropsLargePackets = true;
+        leader.running().sell();
+        List<Completion> outcome = cluster.ask(leader, TRANSFER, one.id);
+
+        assertThat(cluster.await("the end", 3000, () -> !outcome.isEmpty())).isBetween(1800L, 1850L);
+        assertRefused(outcome.getFirst(), "did not take over");
+        assertThat(leader.leads()).isTrue();
+    }
+
+    @Test
+    void aTransferEndsEvenIfItsLeaderHearsNothingMore() {
+        List<Completion> outcome = cluster.ask(leader, TRANSFER, one.id);
+        cluster.await("an election", 100, () -> cluster.countNotes("stands") == 2);
+        cluster.network.isolate(leader);
+
+        assertThat(cluster.await("the end", 3000, () -> !outcome.isEmpty())).isBetween(2350L, 2450L);
+        assertRefused(outcome.getFirst(), "did not take over");
+    }
+
+    @Test
+    void aLeaderThatCannotCommitChangesNothing() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        leader.kill();
+        cluster.await("a leader", 100, () -> one.leads() || other.leads());
+        one.diskStalled = true;
+        other.diskStalled = true;
+
+        assertRefused(ask(REMOVE, leader.id), "no leader just now");
+    }
+}
