@@ -342,5 +342,54 @@
         </plugins>
       </build>
     </profile>
+    <!-- Mutation tests in place of the tests, for a module that sets the three properties. See CONTRIBUTING.md. -->
+    <profile>
+      <id>mutate</id>
+      <properties>
+        <mutate.skip>true</mutate.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-test</id>
+                <phase>none</phase>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.pitest</groupId>
+            <artifactId>pitest-maven</artifactId>
+            <version>1.30.2</version>
+            <dependencies>
+              <dependency>
+                <groupId>org.pitest</groupId>
+                <artifactId>pitest-junit5-plugin</artifactId>
+                <version>1.2.3</version>
+              </dependency>
+            </dependencies>
+            <configuration>
+              <skip>${mutate.skip}</skip>
+              <targetClasses>${mutate.classes}</targetClasses>
+              <targetTests>${mutate.tests}</targetTests>
+              <mutators>STRONGER</mutators>
+              <outputFormats>HTML,XML</outputFormats>
+              <jvmArgs>-Xmx1g,-XX:+UseSerialGC,-Djunit.jupiter.execution.parallel.enabled=false</jvmArgs>
+              <parseSurefireArgLine>false</parseSurefireArgLine>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>test</phase>
+                <goals>
+                  <goal>mutationCoverage</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

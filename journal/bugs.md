@@ -85,3 +85,8 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With two voters, a hole in an uncommitted tail was never given up. `HealingTest.oneOfTwoVotersGivesUpDamageThatNeverCommitted`
 - A founder that had once voted alone, and lost its log and both checkpoints, elected itself on an empty log. `HistoryTest.aFounderThatOnceVotedAloneDoesNotElectItselfAfterLosingItsLog`
 - A change of rule that came with the key of another change was acknowledged and not made, and a writer who guessed an admin's key could cause the same. The closed key now covers the change too, and no client can send it. `RulesTest.aChangeOfRuleIsAppliedOnceAndNeverAcknowledgedWithoutBeingApplied`
+- A barrier that failed while Raft waited for a new voter ended the request and stopped feeding that node. By reading, Raft then went on waiting, and refused every change for the rest of the term. `MembershipScenariosTest.aBarrierThatFailsWhileRaftWaitsForTheNewcomerBlocksNothing`
+- A leader that had just given way for lack of progress stood again before it had heard that a fitter voter would win, and won. Found by the simulation. `HealthyMajorityTest`
+- Of five voters, a leader that reached only two, one with a full disk, stayed for good beside three healthy ones. Followers now say whether they reach a fit majority. Found by the simulation. `HealthyMajorityTest.whateverAilsTwoOfFive`
+- Pre-votes counted on a voter whose disk had stalled under two seconds before, and each election that failed doubled the wait: 3.6 s without a leader. Found by the simulation. The same test
+- Two voters stood at once when the old leader was alive and answered before the better of them. Found by the simulation. The same test

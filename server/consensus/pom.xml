@@ -12,6 +12,12 @@
   <artifactId>kestrel-consensus</artifactId>
   <description>Raft, the peer transport and the rejoin rules.</description>
 
+  <properties>
+    <mutate.skip>false</mutate.skip>
+    <mutate.classes>io.kestrel.consensus.core.*,io.kestrel.consensus.rejoin.*</mutate.classes>
+    <mutate.tests>io.kestrel.consensus.core.*,io.kestrel.consensus.rejoin.*,io.kestrel.consensus.simulation.*</mutate.tests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>

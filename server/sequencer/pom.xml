@@ -12,6 +12,12 @@
   <artifactId>kestrel-sequencer</artifactId>
   <description>Decides the order of appends. No I/O, threads or clock of its own.</description>
 
+  <properties>
+    <mutate.skip>false</mutate.skip>
+    <mutate.classes>io.kestrel.sequencer.*</mutate.classes>
+    <mutate.tests>io.kestrel.sequencer.*</mutate.tests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>

@@ -32,9 +32,7 @@ final class HandOver {
         followers.send(successor, 0, response -> {
             if (ended) return;
             if (response == null) followers.forget(successor);
-            if (response == null
-                    || !response.health().canLead()
-                    || env.raft().leadingTerm() != term) fail();
+            if (response == null || !response.health().canLead() || env.raft().leadingTerm() != term) fail();
             else begin();
         });
     }

@@ -1,11 +1,10 @@
 package io.kestrel.consensus.core;
 
-import org.jspecify.annotations.Nullable;
-
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a node does without a leader: it polls its peers, and stands when the {@link PreVote} says so. */
 final class LeaderSearch {
@@ -59,9 +58,13 @@ final class LeaderSearch {
     /** Whether this node could form a working cluster without its leader. The leader cannot see that for itself. */
     boolean reachesFitMajorityWithout(@Nullable String leader) {
         long oldestNanos = env.now() - RESTING_INTERVAL_NANOS - env.electionTimeoutNanos() / 2;
-        return env.isMajority(env.raft().voters(), voter -> voter.equals(env.id())
-                || (!voter.equals(leader) && poller.askedSince(voter, oldestNanos) instanceof PeerStatus peer
-                        && peer.standing() == Standing.CONFIRMED && peer.health().canLead()));
+        return env.isMajority(
+                env.raft().voters(),
+                voter -> voter.equals(env.id())
+                        || (!voter.equals(leader)
+                                && poller.askedSince(voter, oldestNanos) instanceof PeerStatus peer
+                                && peer.standing() == Standing.CONFIRMED
+                                && peer.health().canLead()));
     }
 
     private void consider() {

@@ -1,13 +1,12 @@
 package io.kestrel.consensus.core;
 
-import org.jspecify.annotations.Nullable;
-
 import io.kestrel.consensus.rejoin.Rejoin;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Asks peers for their status, and keeps the latest from each. It runs from the start, before there is a log. */
 public final class PeerPoller {

@@ -63,7 +63,8 @@ final class PreVote {
         if (!wouldWin) wouldWinSinceNanos = nowNanos;
         wouldWin = true;
         // The lost leader is not waited for, but any other voter may be better placed and about to answer.
-        boolean allHeard = own.voters().all().stream().allMatch(voter -> all.containsKey(voter) || voter.equals(lostLeader));
+        boolean allHeard =
+                own.voters().all().stream().allMatch(voter -> all.containsKey(voter) || voter.equals(lostLeader));
         long waitNanos = allHeard ? 0 : GRACE_NANOS;
         if (claim(own, all) != Claim.FIT && !peers.isEmpty()) waitNanos = UNFIT_GRACE_NANOS;
         for (PeerStatus peer : peers.values()) waitNanos += headStartNanos(peer, own, all);

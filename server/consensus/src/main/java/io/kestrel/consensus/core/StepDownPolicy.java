@@ -1,9 +1,7 @@
 package io.kestrel.consensus.core;
 
 import io.kestrel.consensus.rejoin.Standing;
-import io.kestrel.consensus.rejoin.Voters;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,12 +64,15 @@ final class StepDownPolicy {
     private @Nullable StepDown forStalling() {
         String successor = followers.bestSuccessor(HeartbeatResponse::reachesFitMajority);
         boolean othersCanElect = successor != null;
-        if (!othersCanElect && env.isMajority(env.raft().voters(), voter -> voter.equals(env.id()) || followers.isFit(voter, _ -> true)))
+        if (!othersCanElect
+                && env.isMajority(
+                        env.raft().voters(), voter -> voter.equals(env.id()) || followers.isFit(voter, _ -> true)))
             successor = followers.bestSuccessor(_ -> true);
         if (successor == null) return null;
         fitness.onStalledAsLeader();
         // A handover must first bring the successor level, and sending entries may be just what this node cannot do.
-        boolean resigns = othersCanElect && env.raft().commitIndex() < env.raft().lastIndex();
+        boolean resigns =
+                othersCanElect && env.raft().commitIndex() < env.raft().lastIndex();
         return new StepDown(
                 resigns ? null : successor,
                 env.electionTimeoutNanos(),

@@ -64,7 +64,13 @@ public final class VoterCore {
             env.raft().learnCommit(new LogPoint(heartbeat.commitIndex(), heartbeat.term()));
         }
         return new HeartbeatResponse(
-                before, term, env.raft().durableIndex(), fitness.health(), reachesFitMajority, wellConnected, env.now());
+                before,
+                term,
+                env.raft().durableIndex(),
+                fitness.health(),
+                reachesFitMajority,
+                wellConnected,
+                env.now());
     }
 
     /** Raft has taken entries, or a heartbeat of its own, from this leader. */

@@ -67,7 +67,8 @@ class PreVoteTest {
 
     @Test
     void anImpairedVoterWaitsOnlyAMomentForOneThatCannotWin() {
-        assertThat(waitOf(doubter("n1", 1, 9, Health.IMPAIRED, THREE), doubter("n2", 2, 5, Health.FIT, THREE))).isEqualTo(TIMEOUT / 6);
+        assertThat(waitOf(doubter("n1", 1, 9, Health.IMPAIRED, THREE), doubter("n2", 2, 5, Health.FIT, THREE)))
+                .isEqualTo(TIMEOUT / 6);
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.List;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Voters;
+import java.util.List;
 
 /** What a node has synced. As on a real one, a term is stored only with a vote, a floor or an entry. */
 record Disk(long votedTerm, String votedFor, LogPoint floor, List<Entry> log, Voters founders, boolean lostData) {

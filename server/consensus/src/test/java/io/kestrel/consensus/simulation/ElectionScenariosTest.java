@@ -1,11 +1,12 @@
 package io.kestrel.consensus.simulation;
 
-import io.kestrel.consensus.core.Completion;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import io.kestrel.consensus.core.VoterCore;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.VoterCore;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Elections and fresh reads, one fault at a time. Times are simulated, and so exact. */
 class ElectionScenariosTest {
@@ -18,7 +19,8 @@ class ElectionScenariosTest {
     void aKilledLeaderIsReplacedAtOnceAndInOneTerm() {
         leader.kill();
 
-        assertThat(cluster.await("a leader", 1000, () -> one.leads() || other.leads())).isLessThan(25);
+        assertThat(cluster.await("a leader", 1000, () -> one.leads() || other.leads()))
+                .isLessThan(25);
         assertThat(cluster.leader().running().raft.term()).isEqualTo(2);
     }
 
@@ -26,7 +28,8 @@ class ElectionScenariosTest {
     void aSilentLeaderIsReplacedAfterTheElectionTimeout() {
         leader.cutPower();
 
-        assertThat(cluster.await("a leader", 1000, () -> one.leads() || other.leads())).isBetween(550L, 650L);
+        assertThat(cluster.await("a leader", 1000, () -> one.leads() || other.leads()))
+                .isBetween(550L, 650L);
     }
 
     @Test
@@ -34,7 +37,8 @@ class ElectionScenariosTest {
         Ailment.DEAF.strike(leader, cluster);
 
         assertThat(cluster.await("it to resign", 2000, () -> !leader.leads())).isBetween(850L, 950L);
-        assertThat(cluster.await("a leader", 1000, () -> one.leads() || other.leads())).isLessThan(40);
+        assertThat(cluster.await("a leader", 1000, () -> one.leads() || other.leads()))
+                .isLessThan(40);
         assertThat(leader.running().raft.leadingTerm()).isZero();
         assertThat(leader.running().core.knownLeader()).isNotEqualTo(leader.id);
     }
@@ -68,7 +72,8 @@ class ElectionScenariosTest {
         other.extraDelayNanos = 250 * Scheduler.MILLISECOND;
         leader.kill();
 
-        assertThat(cluster.await("a leader", 10_000, () -> one.leads() || other.leads())).isLessThan(4000);
+        assertThat(cluster.await("a leader", 10_000, () -> one.leads() || other.leads()))
+                .isLessThan(4000);
     }
 
     @Test
@@ -81,8 +86,12 @@ class ElectionScenariosTest {
 
         cluster.runFor(10_000);
 
-        assertThat(cluster.heartbeats - heartbeats).as("20 a second to each follower").isEqualTo(400);
-        assertThat(cluster.polls - polls).as("2 a second from each node to each other").isEqualTo(120);
+        assertThat(cluster.heartbeats - heartbeats)
+                .as("20 a second to each follower")
+                .isEqualTo(400);
+        assertThat(cluster.polls - polls)
+                .as("2 a second from each node to each other")
+                .isEqualTo(120);
         assertThat(cluster.checker.committedCount()).isEqualTo(entries);
         assertThat(cluster.countNotes("stands")).isOne();
     }
@@ -110,7 +119,9 @@ class ElectionScenariosTest {
         for (int sale = 0; sale < 10; sale++) {
             long index = leader.running().raft.lastIndex() + 1;
             leader.running().sell();
-            assertThat(cluster.await("it to be applied", 100, () -> one.running().raft.appliedIndex() == index)).isLessThan(9);
+            assertThat(cluster.await(
+                            "it to be applied", 100, () -> one.running().raft.appliedIndex() == index))
+                    .isLessThan(9);
         }
     }
 

@@ -1,11 +1,12 @@
 package io.kestrel.consensus.simulation;
 
-import io.kestrel.consensus.core.Heartbeat;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.consensus.core.Health;
-import org.junit.jupiter.api.Test;
+import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.MembershipChange;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** When a leader gives way, to whom, and when it stays. Times are simulated, and so exact. */
 class FitnessScenariosTest {
@@ -20,7 +21,8 @@ class FitnessScenariosTest {
         leader.cannotServe = true;
 
         assertThat(cluster.awaitLeader(other)).isBetween(100L, 140L);
-        assertThat(cluster.countNotes("hands leadership to " + other.id + ": it is not ready for appends")).isOne();
+        assertThat(cluster.countNotes("hands leadership to " + other.id + ": it is not ready for appends"))
+                .isOne();
         assertThat(leader.running().core.impairment()).isNotNull();
         assertThat(other.running().core.impairment()).isNull();
     }
@@ -66,14 +68,21 @@ class FitnessScenariosTest {
         cluster.machines.forEach(Machine::start);
 
         assertThat(cluster.leader()).isSameAs(leader);
-        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads())).isBetween(600L, 750L);
+        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads()))
+                .isBetween(600L, 750L);
     }
 
     @Test
     void aFollowerThatIsFarBehindIsUnfit() {
-        one.running().core.onHeartbeat(new Heartbeat(leader.id, one.id, 1, one.running().raft.appliedIndex() + 1024, false));
+        one.running()
+                .core
+                .onHeartbeat(
+                        new Heartbeat(leader.id, one.id, 1, one.running().raft.appliedIndex() + 1024, false));
         assertThat(one.health()).isEqualTo(Health.FIT);
-        one.running().core.onHeartbeat(new Heartbeat(leader.id, one.id, 1, one.running().raft.appliedIndex() + 1025, false));
+        one.running()
+                .core
+                .onHeartbeat(
+                        new Heartbeat(leader.id, one.id, 1, one.running().raft.appliedIndex() + 1025, false));
         assertThat(one.health()).isEqualTo(Health.IMPAIRED);
     }
 
@@ -81,8 +90,10 @@ class FitnessScenariosTest {
     void aSlowWriteMakesAVoterUnfitAndThenStalled() {
         one.diskStalled = true;
 
-        assertThat(cluster.await("it to be unfit", 1000, () -> one.health() == Health.IMPAIRED)).isBetween(300L, 350L);
-        assertThat(cluster.await("it to be stalled", 3000, () -> one.health() == Health.STALLED)).isEqualTo(1700);
+        assertThat(cluster.await("it to be unfit", 1000, () -> one.health() == Health.IMPAIRED))
+                .isBetween(300L, 350L);
+        assertThat(cluster.await("it to be stalled", 3000, () -> one.health() == Health.STALLED))
+                .isEqualTo(1700);
     }
 
     @Test
@@ -92,7 +103,8 @@ class FitnessScenariosTest {
         leader.sequencerStuck = true;
         leader.running().sell();
 
-        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads())).isBetween(900L, 950L);
+        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads()))
+                .isBetween(900L, 950L);
         assertThat(cluster.countNotes("hands leadership")).isOne();
     }
 
@@ -100,7 +112,8 @@ class FitnessScenariosTest {
     void andResignsIfNot() {
         leader.dropsLargePackets = true;
 
-        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads())).isBetween(900L, 1000L);
+        assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads()))
+                .isBetween(900L, 1000L);
         assertThat(cluster.countNotes("hands leadership")).isZero();
     }
 
@@ -187,7 +200,8 @@ class FitnessScenariosTest {
     void aLeaderWithSlowLinksHandsOverAfterSixTimeouts() {
         leader.extraDelayNanos = 130 * Scheduler.MILLISECOND;
 
-        assertThat(cluster.await("a successor", 10_000, () -> one.leads() || other.leads())).isBetween(4200L, 4800L);
+        assertThat(cluster.await("a successor", 10_000, () -> one.leads() || other.leads()))
+                .isBetween(4200L, 4800L);
         assertThat(cluster.countNotes("gives up")).isZero();
     }
 

@@ -1,9 +1,10 @@
 package io.kestrel.consensus.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Whatever ails a minority, the leader included, commits resume within two seconds. The time is simulated. */
 class HealthyMajorityTest {
@@ -43,7 +44,9 @@ class HealthyMajorityTest {
                 Machine leader = cluster.leader();
                 first.strike(leader, cluster);
                 if (seed % 2 == 0) assertServes(cluster, first);
-                Machine next = seed % 2 == 0 && !cluster.leader().equals(leader) ? cluster.leader() : cluster.others(leader).get((int) (seed / 2 % 4));
+                Machine next = seed % 2 == 0 && !cluster.leader().equals(leader)
+                        ? cluster.leader()
+                        : cluster.others(leader).get((int) (seed / 2 % 4));
                 second.strike(next, cluster);
                 assertServes(cluster, first + " and " + second + " on " + next.id);
                 cure(cluster);
@@ -52,7 +55,9 @@ class HealthyMajorityTest {
     }
 
     private static void assertServes(SimulatedCluster cluster, Object fault) {
-        assertThat(cluster.longestGapMillis(6000)).as(() -> fault + cluster.describe()).isLessThanOrEqualTo(LONGEST_GAP_MILLIS);
+        assertThat(cluster.longestGapMillis(6000))
+                .as(() -> fault + cluster.describe())
+                .isLessThanOrEqualTo(LONGEST_GAP_MILLIS);
     }
 
     /** Coming back must not stop the others either. */
@@ -60,7 +65,9 @@ class HealthyMajorityTest {
         cluster.network.mend();
         cluster.machines.forEach(Machine::cure);
         cluster.machines.forEach(Machine::start);
-        assertThat(cluster.longestGapMillis(2000)).as(() -> "after the cure" + cluster.describe()).isLessThan(1000);
+        assertThat(cluster.longestGapMillis(2000))
+                .as(() -> "after the cure" + cluster.describe())
+                .isLessThan(1000);
         cluster.awaitHealth();
     }
 }

@@ -1,7 +1,6 @@
 package io.kestrel.consensus.simulation;
 
 import io.kestrel.consensus.core.Health;
-
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.Objects;
@@ -13,8 +12,12 @@ final class Machine {
 
     final String id;
     Disk disk;
-    @Nullable Seal seal;
-    @Nullable NodeProcess process;
+
+    @Nullable
+    Seal seal;
+
+    @Nullable
+    NodeProcess process;
 
     /** Its writes do not return. */
     boolean diskStalled;

@@ -1,14 +1,14 @@
 package io.kestrel.consensus.simulation;
 
-import io.kestrel.consensus.core.Completion;
-import org.junit.jupiter.api.Test;
-import io.kestrel.consensus.core.MembershipChange;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static io.kestrel.consensus.core.MembershipChange.Kind.ADD;
 import static io.kestrel.consensus.core.MembershipChange.Kind.REMOVE;
 import static io.kestrel.consensus.core.MembershipChange.Kind.TRANSFER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.MembershipChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** An operator's requests, and what can go wrong with each. Times are simulated, and so exact. */
 class MembershipScenariosTest {
@@ -22,7 +22,10 @@ class MembershipScenariosTest {
     }
 
     private static void assertRefused(Completion outcome, String reason) {
-        assertThat(outcome).isInstanceOfSatisfying(Completion.TryLater.class, refusal -> assertThat(refusal.reason()).contains(reason));
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Completion.TryLater.class,
+                        refusal -> assertThat(refusal.reason()).contains(reason));
     }
 
     @Test
@@ -68,7 +71,9 @@ class MembershipScenariosTest {
         int entries = cluster.checker.committedCount();
 
         assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
-        assertThat(cluster.checker.committedCount()).as("one barrier, and the change").isEqualTo(entries + 3);
+        assertThat(cluster.checker.committedCount())
+                .as("one barrier, and the change")
+                .isEqualTo(entries + 3);
         assertThat(ask(REMOVE, one.id)).isEqualTo(Completion.DONE);
     }
 

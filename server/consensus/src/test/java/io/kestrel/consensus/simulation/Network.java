@@ -1,11 +1,11 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import java.util.Set;
 
 /** Calls between processes. Each direction between two machines can be cut by itself. */
 final class Network {
@@ -41,7 +41,11 @@ final class Network {
      *
      * @param handler runs on the process that is there when the request arrives, and answers when it likes
      */
-    <T> void call(NodeProcess caller, String to, BiConsumer<NodeProcess, Consumer<@Nullable T>> handler, Consumer<@Nullable T> onAnswer) {
+    <T> void call(
+            NodeProcess caller,
+            String to,
+            BiConsumer<NodeProcess, Consumer<@Nullable T>> handler,
+            Consumer<@Nullable T> onAnswer) {
         Machine target = cluster.machine(to);
         boolean[] answered = {false};
         Consumer<@Nullable T> once = answer -> caller.run(() -> {

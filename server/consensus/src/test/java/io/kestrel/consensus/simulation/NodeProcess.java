@@ -1,24 +1,24 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.ArrayList;
-import io.kestrel.consensus.rejoin.Rejoin;
-import java.util.function.Consumer;
-import io.kestrel.consensus.rejoin.Incarnation;
-import io.kestrel.consensus.core.Environment;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.consensus.core.HeartbeatResponse;
-import java.util.Map;
-import io.kestrel.consensus.core.PeerStatus;
-import io.kestrel.consensus.core.Heartbeat;
-import java.util.Collection;
-import io.kestrel.consensus.core.VoterCore;
-import io.kestrel.consensus.core.Health;
-import io.kestrel.consensus.core.CoreHost;
-import java.util.List;
-import io.kestrel.consensus.core.CoreTransport;
-import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.CoreHost;
+import io.kestrel.consensus.core.CoreTransport;
+import io.kestrel.consensus.core.Environment;
+import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.Heartbeat;
+import io.kestrel.consensus.core.HeartbeatResponse;
 import io.kestrel.consensus.core.PeerPoller;
+import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.VoterCore;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.Standing;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node, from its start to its death. It wires the real state machines as a node does. */
 final class NodeProcess implements CoreHost, CoreTransport {
@@ -46,11 +46,13 @@ final class NodeProcess implements CoreHost, CoreTransport {
         this.machine = machine;
         this.cluster = cluster;
         committedBeforeStart = cluster.checker.committedCount();
-        profile = new PeerStatus.Profile(null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum);
+        profile =
+                new PeerStatus.Profile(null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum);
         Standing standing = machine.disk.lostData() ? Standing.LOST_DATA : Standing.UNCONFIRMED;
         rejoin = new Rejoin<>(machine.id, new Incarnation(cluster.time.nextSerial(), standing), cluster.quorum);
         raft = new StandInRaft(this, cluster);
-        if (machine.seal != null && machine.disk.isNoOlderThan(machine.seal.disk())) rejoin.onSealMatched(machine.seal.sealedAt());
+        if (machine.seal != null && machine.disk.isNoOlderThan(machine.seal.disk()))
+            rejoin.onSealMatched(machine.seal.sealedAt());
         else machine.seal = null;
         var env = new Environment(machine.id, cluster.electionTimeoutNanos, cluster.quorum, rejoin, raft, this, this);
         core = new VoterCore(env, new PeerPoller(this, rejoin, this::nanos));
@@ -126,7 +128,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
 
     /** A client's append. It is refused unless this node leads and is ready. */
     void sell() {
-        if (!raft.isInOffice() || !raft.hasStarted(raft.term()) || !machine.isConfirmed() || machine.cannotServe || machine.diskFull) return;
+        if (!raft.isInOffice()
+                || !raft.hasStarted(raft.term())
+                || !machine.isConfirmed()
+                || machine.cannotServe
+                || machine.diskFull) return;
         salesWait = machine.sequencerStuck;
         if (salesWait) return;
         salesSequenced++;
@@ -196,7 +202,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
     @Override
     public void send(Heartbeat heartbeat, Consumer<@Nullable HeartbeatResponse> onResponse) {
         cluster.heartbeats++;
-        cluster.network.<HeartbeatResponse>call(this, heartbeat.addressee(), (peer, reply) -> reply.accept(peer.core.onHeartbeat(heartbeat)), onResponse);
+        cluster.network.<HeartbeatResponse>call(
+                this,
+                heartbeat.addressee(),
+                (peer, reply) -> reply.accept(peer.core.onHeartbeat(heartbeat)),
+                onResponse);
     }
 
     @Override

@@ -1,19 +1,18 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.ArrayList;
-import io.kestrel.consensus.rejoin.Quorum;
-import java.util.function.Consumer;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Set;
-import io.kestrel.consensus.rejoin.Voters;
-import java.util.SplittableRandom;
-import java.util.Objects;
-import java.util.List;
-import java.util.HashSet;
-import java.time.Duration;
-
 import io.kestrel.consensus.core.MembershipChange.Kind;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Voters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Does its worst to a cluster, within the promise: no more disks are old or empty at once than it tolerates, and the operator
@@ -68,7 +67,8 @@ final class RandomFaults {
             case 9 -> sicken(machine, pick(List.of(Ailment.values())));
             case 10 -> sicken(machine, Ailment.PAUSED);
             // Safety must not depend on the pre-vote.
-            case 11 -> onProcess(machine, "stands unasked", process -> process.raft.stand(process.raft.term(), () -> {}));
+            case 11 ->
+                onProcess(machine, "stands unasked", process -> process.raft.stand(process.raft.term(), () -> {}));
             case 12 -> vouchFor(machine);
             case 13 -> askLeader(Kind.TRANSFER, machine);
             case 14, 15, 16 -> changeVoters(machine);
@@ -84,16 +84,23 @@ final class RandomFaults {
     }
 
     private void copyDisk(Machine machine) {
-        if (isMembershipSettled()) copies.computeIfAbsent(machine.id, _ -> new ArrayList<>()).add(machine.disk);
+        if (isMembershipSettled())
+            copies.computeIfAbsent(machine.id, _ -> new ArrayList<>()).add(machine.disk);
     }
 
     private boolean isMembershipSettled() {
         Voters voters = cluster.checker.voters();
-        return !voters.isChanging() && voters.current().stream().allMatch(id -> lastVoters(cluster.machine(id).disk).equals(voters));
+        return !voters.isChanging()
+                && voters.current().stream()
+                        .allMatch(id -> lastVoters(cluster.machine(id).disk).equals(voters));
     }
 
     private static Voters lastVoters(Disk disk) {
-        return disk.log().reversed().stream().map(Entry::voters).filter(Objects::nonNull).findFirst().orElse(disk.founders());
+        return disk.log().reversed().stream()
+                .map(Entry::voters)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(disk.founders());
     }
 
     private void putBackOldDisk(Machine machine) {
@@ -114,7 +121,9 @@ final class RandomFaults {
         cluster.runFor(random.nextInt(500));
         badDisks.removeIf(Machine::isConfirmed);
         putBack(forgetful, pick(copies.getOrDefault(forgetful.id, List.of(Disk.EMPTY))));
-        cutOff(cluster.machines.stream().filter(one -> one.equals(leader) || badDisks.contains(one)).toList());
+        cutOff(cluster.machines.stream()
+                .filter(one -> one.equals(leader) || badDisks.contains(one))
+                .toList());
         sleeper.resume();
     }
 
@@ -136,7 +145,9 @@ final class RandomFaults {
         cluster.note("cut off: " + side.stream().map(machine -> machine.id).toList());
         cluster.network.mend();
         for (Machine inside : side) {
-            cluster.machines.stream().filter(other -> !side.contains(other)).forEach(other -> cluster.network.cut(inside, other));
+            cluster.machines.stream()
+                    .filter(other -> !side.contains(other))
+                    .forEach(other -> cluster.network.cut(inside, other));
         }
     }
 

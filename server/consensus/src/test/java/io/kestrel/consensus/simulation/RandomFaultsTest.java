@@ -1,14 +1,13 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.stream.LongStream;
-
-import java.util.function.ToLongFunction;
-
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failure names its seed. See {@link Seeds} for how to replay it. */
 class RandomFaultsTest {
@@ -23,12 +22,14 @@ class RandomFaultsTest {
         assertThat(sum(runs, SafetyChecker::sales)).isGreaterThan(20L * runs.size());
         assertThat(sum(runs, SafetyChecker::reads)).isGreaterThan(20L * runs.size());
         assertThat(sum(runs, run -> run.leaders().size())).isGreaterThan(2L * runs.size());
-        if (spareMachines > 0) assertThat(sum(runs, SafetyChecker::changesOfVoters)).isGreaterThanOrEqualTo(runs.size() / 4);
+        if (spareMachines > 0)
+            assertThat(sum(runs, SafetyChecker::changesOfVoters)).isGreaterThanOrEqualTo(runs.size() / 4);
     }
 
     @Test
     void aSeedReplaysExactly() {
-        assertThat(run(7, 3, 1, 2, Bug.NONE).describe()).isEqualTo(run(7, 3, 1, 2, Bug.NONE).describe());
+        assertThat(run(7, 3, 1, 2, Bug.NONE).describe())
+                .isEqualTo(run(7, 3, 1, 2, Bug.NONE).describe());
     }
 
     @ParameterizedTest
@@ -41,7 +42,9 @@ class RandomFaultsTest {
         "OLD_DISKS_ARE_VOUCHED_FOR, leads without a committed entry"
     })
     void aPlantedBugIsCaught(Bug bug, String complaint) {
-        assertThat(LongStream.range(0, 5000).anyMatch(seed -> failureOf(seed, bug).contains(complaint))).isTrue();
+        assertThat(LongStream.range(0, 5000)
+                        .anyMatch(seed -> failureOf(seed, bug).contains(complaint)))
+                .isTrue();
     }
 
     private static String failureOf(long seed, Bug bug) {

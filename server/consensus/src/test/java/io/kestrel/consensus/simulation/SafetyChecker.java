@@ -1,8 +1,8 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.kestrel.consensus.rejoin.Voters;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 
 /** Sees all that every process does, and fails at the first step that breaks a promise. */
@@ -49,7 +49,9 @@ final class SafetyChecker {
         cluster.note(node + " leads term " + term);
         require(leaders.put(term, node) == null, "term " + term + " has two leaders");
         // A slow count can elect a leader for a term that is already over. It owes only what earlier terms committed.
-        require(term < leaders.lastKey() || holdsCommitted(log, committed.size()), node + " leads without a committed entry");
+        require(
+                term < leaders.lastKey() || holdsCommitted(log, committed.size()),
+                node + " leads without a committed entry");
     }
 
     void onApplied(String node, int index, Entry entry) {
@@ -71,11 +73,14 @@ final class SafetyChecker {
     }
 
     void onConfirmed(Machine machine, int committedBeforeStart) {
-        require(holdsCommitted(machine.disk.log(), committedBeforeStart + 1), machine.id + " was confirmed on an old disk");
+        require(
+                holdsCommitted(machine.disk.log(), committedBeforeStart + 1),
+                machine.id + " was confirmed on an old disk");
     }
 
     private boolean holdsCommitted(List<Entry> log, int count) {
-        return count <= Math.min(log.size(), committed.size()) && log.subList(0, count).equals(committed.subList(0, count));
+        return count <= Math.min(log.size(), committed.size())
+                && log.subList(0, count).equals(committed.subList(0, count));
     }
 
     private void require(boolean holds, String complaint) {

@@ -1,8 +1,8 @@
 package io.kestrel.consensus.simulation;
 
+import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
-import java.util.Comparator;
 
 /** Simulated time. Of two events that are due together, the one that was scheduled first runs first. */
 final class Scheduler {

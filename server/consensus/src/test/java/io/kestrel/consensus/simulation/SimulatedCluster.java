@@ -1,18 +1,18 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.ArrayList;
-import io.kestrel.consensus.rejoin.Quorum;
-import io.kestrel.consensus.core.MembershipChange;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import io.kestrel.consensus.rejoin.Voters;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.stream.Stream;
 import io.kestrel.consensus.core.Completion;
-import java.util.function.BooleanSupplier;
+import io.kestrel.consensus.core.MembershipChange;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Voters;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Machines, their network and their clients. Every process is offered a sale and a fresh read again and again. */
 final class SimulatedCluster {
@@ -42,7 +42,8 @@ final class SimulatedCluster {
         this.quorum = quorum;
         random = new SplittableRandom(seed);
         electionTimeoutNanos = electionTimeout.toNanos();
-        Voters founders = Voters.of(IntStream.rangeClosed(1, voters).mapToObj(i -> "n" + i).toList());
+        Voters founders = Voters.of(
+                IntStream.rangeClosed(1, voters).mapToObj(i -> "n" + i).toList());
         for (String id : founders.all()) machines.add(new Machine(id, Disk.founded(founders), this));
         machines.forEach(Machine::start);
         time.after(0, this::offerWork);
@@ -84,7 +85,10 @@ final class SimulatedCluster {
     /** Of the highest term, once there is one. */
     Machine leader() {
         await("a leader", 30_000, () -> machines.stream().anyMatch(Machine::leads));
-        return machines.stream().filter(Machine::leads).max(Comparator.comparingLong(machine -> machine.running().raft.term())).orElseThrow();
+        return machines.stream()
+                .filter(Machine::leads)
+                .max(Comparator.comparingLong(machine -> machine.running().raft.term()))
+                .orElseThrow();
     }
 
     /** The other voters, when all machines vote. */
@@ -128,8 +132,12 @@ final class SimulatedCluster {
 
     /** Until every voter is confirmed, and a sale has committed since. */
     void awaitHealth() {
-        await("every voter to be confirmed", 30_000, () -> checker.committedCount() > 0
-                && checker.voters().all().stream().allMatch(id -> machine(id).isConfirmed()));
+        await(
+                "every voter to be confirmed",
+                30_000,
+                () -> checker.committedCount() > 0
+                        && checker.voters().all().stream()
+                                .allMatch(id -> machine(id).isConfirmed()));
         long before = checker.sales();
         await("a sale", 30_000, () -> checker.sales() > before);
     }

@@ -1,10 +1,10 @@
 package io.kestrel.consensus.simulation;
 
-import io.kestrel.consensus.rejoin.LogPoint;
-import java.util.HashSet;
-import io.kestrel.consensus.rejoin.Standing;
-import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Campaign;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Standing;
+import java.util.HashSet;
 import java.util.Set;
 
 /** Carries the messages of rejoin rules 8 and 9, as the adapter around JRaft does. */
@@ -20,32 +20,37 @@ final class StandInFloors {
     }
 
     void tick() {
-        if (process.rejoin.floorToAsk(process.raft.term(), process.raft.voters(), process.nanos()) instanceof Campaign.FloorRequest request)
+        if (process.rejoin.floorToAsk(process.raft.term(), process.raft.voters(), process.nanos())
+                instanceof Campaign.FloorRequest request)
             request.laggards().forEach(laggard -> askForFloor(laggard, request.floor()));
         if (process.rejoin.awaitsOwnBarrier()) process.peers().forEach(this::askAboutOwnBarrier);
     }
 
     private void askForFloor(String peer, LogPoint floor) {
         if (!askedForFloor.add(peer)) return;
-        cluster.network.<Incarnation>call(process, peer,
+        cluster.network.<Incarnation>call(
+                process,
+                peer,
                 (laggard, reply) -> {
                     Incarnation before = laggard.rejoin.incarnation();
                     if (laggard.raft.term() <= floor.term()) take(laggard, floor, () -> reply.accept(before));
                 },
                 from -> {
                     askedForFloor.remove(peer);
-                    if (from != null) process.raft.release(process.rejoin.onFloor(peer, from, floor, process.raft.voters()));
+                    if (from != null)
+                        process.raft.release(process.rejoin.onFloor(peer, from, floor, process.raft.voters()));
                 });
     }
 
     private void askAboutOwnBarrier(String peer) {
         if (!askedAboutBarrier.add(peer)) return;
         long boot = process.rejoin.incarnation().boot();
-        cluster.network.<LogPoint>call(process, peer, (asked, reply) -> reply.accept(asked.rejoin.committedBarrierOf(boot)), barrier -> {
-            askedAboutBarrier.remove(peer);
-            if (barrier != null && process.rejoin.awaitsOwnBarrier())
-                take(process, barrier, () -> process.rejoin.raiseTo(Standing.CATCHING_UP));
-        });
+        cluster.network.<LogPoint>call(
+                process, peer, (asked, reply) -> reply.accept(asked.rejoin.committedBarrierOf(boot)), barrier -> {
+                    askedAboutBarrier.remove(peer);
+                    if (barrier != null && process.rejoin.awaitsOwnBarrier())
+                        take(process, barrier, () -> process.rejoin.raiseTo(Standing.CATCHING_UP));
+                });
     }
 
     private static void take(NodeProcess laggard, LogPoint floor, Runnable onStored) {

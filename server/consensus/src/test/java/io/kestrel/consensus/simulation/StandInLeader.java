@@ -1,17 +1,16 @@
 package io.kestrel.consensus.simulation;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.TreeMap;
+import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.consensus.rejoin.Barrier;
-import java.util.List;
-import io.kestrel.consensus.core.Completion;
-
 import io.kestrel.consensus.simulation.StandInRaft.Reply;
 import io.kestrel.consensus.simulation.StandInRaft.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's half of {@link StandInRaft}, for one term: it copies the log, commits, changes the voters and hands over. */
 final class StandInLeader {
@@ -114,10 +113,13 @@ final class StandInLeader {
         progress.sentNanos = process.nanos();
         int previousIndex = progress.nextIndex - 1;
         var previous = new LogPoint(previousIndex, log.termAt(previousIndex));
-        List<Entry> entries = List.copyOf(log.entries().subList(previousIndex, Math.min(log.entries().size(), previousIndex + ENTRIES_A_MESSAGE)));
+        List<Entry> entries = List.copyOf(log.entries()
+                .subList(previousIndex, Math.min(log.entries().size(), previousIndex + ENTRIES_A_MESSAGE)));
         long commitIndex = log.commitIndex();
         boolean dropped = process.machine.dropsLargePackets && entries.stream().anyMatch(Entry::isSale);
-        cluster.network.<Response>call(process, peer,
+        cluster.network.<Response>call(
+                process,
+                peer,
                 (follower, reply) -> {
                     if (!dropped) follower.raft.onEntries(id, term, previous, entries, commitIndex, reply);
                 },
@@ -138,8 +140,17 @@ final class StandInLeader {
         }
         int index = response.lastIndex();
         Reply ack = new Reply(() -> onAck(peer, progress, index, stored), () -> progress.waiting = false);
-        if (!stored || index <= log.commitIndex() || deposed || cluster.has(Bug.ACKS_ARE_NOT_HELD)) ack.deliver().run();
-        else raft.release(process.rejoin.onAck(term, peer, response.from(), new LogPoint(index, log.termAt(index)), ack, raft.voters(), process.nanos()));
+        if (!stored || index <= log.commitIndex() || deposed || cluster.has(Bug.ACKS_ARE_NOT_HELD))
+            ack.deliver().run();
+        else
+            raft.release(process.rejoin.onAck(
+                    term,
+                    peer,
+                    response.from(),
+                    new LogPoint(index, log.termAt(index)),
+                    ack,
+                    raft.voters(),
+                    process.nanos()));
     }
 
     private void onAck(String peer, Progress progress, int index, boolean stored) {
@@ -159,12 +170,15 @@ final class StandInLeader {
     private void commit(long highestIndex) {
         for (long index = highestIndex; !deposed && index > log.commitIndex() && log.termAt(index) == term; index--) {
             long counted = index;
-            if (StandInRaft.isMajority(log.votersAt(index), voter -> storedBy(voter) >= counted)) raft.commitThrough(index);
+            if (StandInRaft.isMajority(log.votersAt(index), voter -> storedBy(voter) >= counted))
+                raft.commitThrough(index);
         }
     }
 
     private long storedBy(String voter) {
-        return voter.equals(id) ? syncedIndex : followers.get(voter) instanceof Progress progress ? progress.storedIndex : 0;
+        return voter.equals(id)
+                ? syncedIndex
+                : followers.get(voter) instanceof Progress progress ? progress.storedIndex : 0;
     }
 
     void onApplied(int index, Entry entry) {
@@ -188,7 +202,10 @@ final class StandInLeader {
         changing = true;
         nextVoters = next;
         onChanged = onEnd;
-        newcomer = next.stream().filter(voter -> !raft.voters().contains(voter)).findFirst().orElse(null);
+        newcomer = next.stream()
+                .filter(voter -> !raft.voters().contains(voter))
+                .findFirst()
+                .orElse(null);
         if (newcomer == null) beginJointConsensus();
         else feed(newcomer);
     }

@@ -1,10 +1,10 @@
 package io.kestrel.consensus.simulation;
 
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Voters;
 import java.util.ArrayList;
 import java.util.List;
-import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.consensus.rejoin.Barrier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,8 @@ final class StandInLog {
         for (Entry entry : more) {
             index++;
             if (index <= entries.size() && termAt(index) == entry.term()) continue;
-            if (index <= commitIndex) throw new AssertionError(process.machine.id + " was told to drop a committed entry");
+            if (index <= commitIndex)
+                throw new AssertionError(process.machine.id + " was told to drop a committed entry");
             entries.subList(index - 1, entries.size()).clear();
             entries.add(entry);
             noteBarrier(index);
@@ -73,7 +74,8 @@ final class StandInLog {
     }
 
     private void noteBarrier(int index) {
-        if (entries.get(index - 1).barrier() instanceof Barrier barrier) process.rejoin.onStored(barrier, new LogPoint(index, termAt(index)));
+        if (entries.get(index - 1).barrier() instanceof Barrier barrier)
+            process.rejoin.onStored(barrier, new LogPoint(index, termAt(index)));
     }
 
     /** Writes the log as it is now. */

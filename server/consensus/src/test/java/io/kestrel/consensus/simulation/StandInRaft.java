@@ -1,19 +1,19 @@
 package io.kestrel.consensus.simulation;
 
-import io.kestrel.consensus.rejoin.Rejoin;
-import java.util.function.Consumer;
-import io.kestrel.consensus.rejoin.Incarnation;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.consensus.core.Replication;
-import java.util.Set;
-import io.kestrel.consensus.rejoin.LogPoint;
-import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.Replication;
 import io.kestrel.consensus.rejoin.Barrier;
-import java.util.function.Predicate;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.Voters;
 import java.util.HashSet;
 import java.util.List;
-import io.kestrel.consensus.core.Completion;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small Raft that behaves as JRaft does: it counts plain majorities, and knows nothing of old disks. It asks {@link Rejoin}
@@ -126,14 +126,15 @@ final class StandInRaft implements Replication {
     }
 
     private void askForVote(String peer, long standingFor, LogPoint last) {
-        cluster.network.<Response>call(process, peer, (voter, reply) -> voter.raft.onVoteRequest(id, standingFor, last, reply), response -> {
-            if (response == null) return;
-            hearOf(response.term);
-            if (!response.accepted) return;
-            Reply vote = new Reply(() -> countVote(peer, standingFor), () -> {});
-            if (cluster.has(Bug.VOTES_ARE_NOT_HELD)) vote.deliver.run();
-            else release(rejoin.onVote(standingFor, peer, response.from, vote, voters(), process.nanos()));
-        });
+        cluster.network.<Response>call(
+                process, peer, (voter, reply) -> voter.raft.onVoteRequest(id, standingFor, last, reply), response -> {
+                    if (response == null) return;
+                    hearOf(response.term);
+                    if (!response.accepted) return;
+                    Reply vote = new Reply(() -> countVote(peer, standingFor), () -> {});
+                    if (cluster.has(Bug.VOTES_ARE_NOT_HELD)) vote.deliver.run();
+                    else release(rejoin.onVote(standingFor, peer, response.from, vote, voters(), process.nanos()));
+                });
     }
 
     private void onVoteRequest(String asking, long askedTerm, LogPoint theirLast, Consumer<@Nullable Response> reply) {
@@ -162,11 +163,18 @@ final class StandInRaft implements Replication {
 
     /** Counted here and not by {@link Quorum}, so that a mistake there cannot hide itself. */
     static boolean isMajority(Voters voters, Predicate<String> agrees) {
-        Predicate<List<String>> carried = group -> 2 * group.stream().filter(agrees).count() > group.size();
+        Predicate<List<String>> carried =
+                group -> 2 * group.stream().filter(agrees).count() > group.size();
         return carried.test(voters.current()) && (!voters.isChanging() || carried.test(voters.outgoing()));
     }
 
-    void onEntries(String from, long leaderTerm, LogPoint previous, List<Entry> entries, long commitIndex, Consumer<@Nullable Response> reply) {
+    void onEntries(
+            String from,
+            long leaderTerm,
+            LogPoint previous,
+            List<Entry> entries,
+            long commitIndex,
+            Consumer<@Nullable Response> reply) {
         Incarnation before = rejoin.incarnation();
         hearOf(leaderTerm);
         if (leaderTerm == term) {
@@ -201,7 +209,8 @@ final class StandInRaft implements Replication {
         while (log.applyNext() instanceof Entry entry) {
             int index = log.appliedIndex();
             cluster.checker.onApplied(id, index, entry);
-            if (entry.barrier() instanceof Barrier barrier) rejoin.onApplied(barrier, new LogPoint(index, entry.term()));
+            if (entry.barrier() instanceof Barrier barrier)
+                rejoin.onApplied(barrier, new LogPoint(index, entry.term()));
             if (leader != null && entry.term() == term) {
                 startedTerm = term;
                 leader.onApplied(index, entry);
