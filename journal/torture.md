@@ -18,6 +18,32 @@ Two things in the load exist only to give a check teeth. Half of the refused req
 hide a Refused that was applied. And odd conditions tolerate about as many events as match already, since otherwise a
 count that is off by one changes no answer.
 
+## Judging limits and rules
+
+A balance at a position is a count in the final log, so limits are judged exactly. Rules are harder, because a change takes no
+position and the log that clients read does not show it.
+
+| Option | Why not, or why |
+|---|---|
+| Read the changes from the nodes' files | The checker would share the store's format, and believe what the store says that it did. |
+| Change rules only while the load pauses | A rule that applies late is wrong only for the appends that are in flight. |
+| **Bound each change's place from outside** | It follows all that was known before it was sent. It precedes all that was sent after its answer, and all after the position in that answer. Between those, either version will do. |
+
+A Declined that is marked as a repeat has no call of its own that must have been true, and the first answer may have been lost.
+So all answers for a key are gathered first: they must agree, and some call with that key that was not Refused must explain them.
+
+Four mistakes were made by hand in the real sequencer, each for one round of 24 s at 400 appends a second, with delays, slow disks and kills.
+
+| Mistake | Caught by |
+|---|---|
+| A Declined by a limit or rule does not close its key | `DECLINED_IS_FINAL` 378 times, `FRESH_IS_FRESH` 89, `CONFLICT_IS_FINAL` once |
+| A rule applies only once the index has it | `WITHIN_RULES` 3 times, `DECLINED_IS_TRUE` 5 |
+| A balance leaves out the window | `WITHIN_LIMITS` 12 times, `WITHIN_RULES` 4, `DECLINED_IS_TRUE` 73 |
+| The window overlooks closed keys | `DECLINED_IS_FINAL` 47 times, `KEY_LOOK_UPS_ARE_RIGHT` 8, `FRESH_IS_FRESH` 9 |
+
+The second is the nearest to slipping through, since it is wrong for only milliseconds after each change. `PlantedBugTest` keeps
+coarser forms of the first three, which show within its three seconds.
+
 ## Losing power without root
 
 | Option | Why not, or why |
