@@ -249,8 +249,8 @@ class DecideTest {
                         .mapToObj(DecideTest::invoice)
                         .toList());
         assertThat(client.stats().appends())
-                .as("one lost attempt, and groups of 4, 16 and 30")
-                .isEqualTo(4);
+                .as("one lost attempt, and groups of 6, 1, 36 and 7")
+                .isEqualTo(5);
     }
 
     @Test

@@ -31,7 +31,7 @@ final class Lane {
     private static final int MOST_DATA_BYTES = 1 << 20;
 
     /** Rounds start small. Hundreds of clients may have the same crowd, and all their first groups but one will lose. */
-    private static final int ROUND_GROWTH = 4;
+    private static final int ROUND_GROWTH = 6;
 
     private final Decider decider;
     private final List<PendingDecision<?>> queue = new ArrayList<>(1);
@@ -42,6 +42,11 @@ final class Lane {
     private List<Query> claims = List.of();
 
     private boolean shared;
+
+    private boolean lostLastRound;
+
+    /** It has just won against rivals, whose turn it is now. The next round will lose, so it need only take a place in line. */
+    private boolean expectsToLose;
 
     /** The last round only said no. The next probably will too, which takes a fresh read. */
     private boolean expectsNo;
@@ -66,7 +71,7 @@ final class Lane {
     void startRound() {
         if (isOver()) return;
         List<PendingDecision<?>> round = oldest();
-        roundSize = Math.min(ROUND_GROWTH * roundSize, MOST_QUERY_ITEMS);
+        if (!expectsToLose) roundSize = Math.min(ROUND_GROWTH * roundSize, MOST_QUERY_ITEMS);
         List<Selection> selections = selectionsOf(round);
         boolean fresh = expectsNo;
         for (int i = 0; i < round.size(); i++) fresh |= round.get(i).needsFreshRead;
@@ -93,7 +98,7 @@ final class Lane {
     }
 
     private List<PendingDecision<?>> oldest() {
-        if (queue.size() == 1 || queue.get(0).alone) return List.of(queue.get(0));
+        if (queue.size() == 1 || expectsToLose || queue.get(0).alone) return List.of(queue.get(0));
         List<PendingDecision<?>> round = new ArrayList<>();
         Set<String> keys = new HashSet<>();
         int items = 0;
@@ -131,6 +136,7 @@ final class Lane {
             if (call.needsARound() && decide(call, draft, freshHead)) members.add(call);
         }
         expectsNo = members.isEmpty();
+        expectsToLose = false;
         if (members.isEmpty() || yieldsToAnotherLane(draft)) {
             endRound();
             return;
@@ -210,6 +216,8 @@ final class Lane {
                 call.onAnswer(answer);
             }
         }
+        expectsToLose = lostLastRound && !lostToARival;
+        lostLastRound = lostToARival;
         endRound();
     }
 
