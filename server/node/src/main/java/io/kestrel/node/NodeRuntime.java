@@ -88,8 +88,7 @@ final class NodeRuntime implements AutoCloseable {
         if (trusted) consensus.vouch(false);
         ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
 
-        Workers workers = own(Workers.start(
-                size.workerThreads(), size.mostQueuedCalls(), new Failures(this::onDamage), config.onFatal()));
+        Workers workers = own(Workers.start(size.workerThreads(), new Failures(this::onDamage), config.onFatal()));
         AppliedLog applied = new AppliedLog(log, bootHead, consensus::durableIndex, size.recentBytes());
         IndexedLog indexed = new IndexedLog(workers.deadlines(), workers.answers());
         Indexer indexer = own(new Indexer(

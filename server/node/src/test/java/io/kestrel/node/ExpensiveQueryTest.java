@@ -111,7 +111,7 @@ class ExpensiveQueryTest {
             while (!enough.get()) view.count(BOTH, 0, Long.MAX_VALUE);
             return view.count(BOTH, 0, Long.MAX_VALUE);
         };
-        try (FairPool pool = new FairPool("test", 2, 100, new Failures(_ -> {}))) {
+        try (FairPool pool = new FairPool("test", 2, new Failures(_ -> {}))) {
             List<CompletableFuture<Long>> walks = IntStream.range(0, 3)
                     .mapToObj(client -> pool.submit(Caller.within(client, Duration.ofHours(1)), walk))
                     .toList();

@@ -7,9 +7,11 @@ import io.kestrel.model.Causes;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The node as both servers see it, with the rules for letting a request in. */
+@SuppressWarnings("StaticAssignmentOfThrowable")
 public final class AdmissionControl {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
     /** Longer timeouts are cut to this, which also keeps deadlines from overflowing. */
@@ -33,8 +36,11 @@ public final class AdmissionControl {
     /** Decoding more than this would hold up an event loop's other connections. */
     public static final int LARGE_REQUEST_BYTES = 64 << 10;
 
-    private static final String OVERLOADED = "overloaded: this connection has more than its share in flight";
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+    // They have no stack traces, so one of each will do.
+    private static final UnavailableException NO_ROOM =
+            new UnavailableException("overloaded: this connection has more than its share in flight", RETRY_AFTER);
+    private static final UnavailableException WAITED_TOO_LONG = Unavailable.overloaded();
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionControl.class);
 
     private final EventStore store;
@@ -45,6 +51,9 @@ public final class AdmissionControl {
     /** Large requests get few cores, however many arrive. */
     private final Semaphore decoders =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 8), true);
+
+    /** For calls that wait for a carrier thread. */
+    private final LoadShedder virtualThreads = new LoadShedder();
 
     private final PagePool pages;
     private final AtomicLong clients = new AtomicLong();
@@ -87,6 +96,21 @@ public final class AdmissionControl {
                 .newShares();
     }
 
+    /** Runs {@code work} on a virtual thread, unless that thread waits too long for its start. */
+    Thread newThread(Runnable work, Runnable ifShed) {
+        long stamp;
+        synchronized (virtualThreads) {
+            stamp = virtualThreads.onArrival(System.nanoTime());
+        }
+        return Thread.ofVirtual().name("kestrel-call").unstarted(() -> {
+            boolean late;
+            synchronized (virtualThreads) {
+                late = virtualThreads.sheds(stamp);
+            }
+            (late ? ifShed : work).run();
+        });
+    }
+
     /** Waits for its turn, so it is for a virtual thread. */
     public <T> T decodeLarge(Supplier<T> decoding) {
         decoders.acquireUninterruptibly();
@@ -106,8 +130,9 @@ public final class AdmissionControl {
         shed.increment();
     }
 
+    /** Counts the refusal, if that is what it is. */
     public void countIfShed(RuntimeException failure) {
-        if (OVERLOADED.equals(failure.getMessage())) shed.increment();
+        if (failure.equals(NO_ROOM) || failure.equals(WAITED_TOO_LONG)) shed.increment();
     }
 
     public long bytesInFlight() {
@@ -159,7 +184,11 @@ public final class AdmissionControl {
     }
 
     public static UnavailableException overloaded() {
-        return new UnavailableException(OVERLOADED, RETRY_AFTER);
+        return NO_ROOM;
+    }
+
+    public static UnavailableException waitedTooLong() {
+        return WAITED_TOO_LONG;
     }
 
     /** The {@link InvalidRequestException} or {@link UnavailableException} that the sender of a failed call gets. */

@@ -96,19 +96,23 @@ public final class Call {
         this.writable = writable;
     }
 
-    public void start(Runnable work) {
+    /** @param onShed runs in place of {@code work} if the node is so overloaded that its thread starts late */
+    public void start(Runnable work, Consumer<RuntimeException> onShed) {
         caller.charge().retain();
-        Thread worker = Thread.ofVirtual().name("kestrel-call").unstarted(() -> {
-            try {
-                work.run();
-            } catch (RejectedExecutionException _) {
-                // The gateway has closed, and the connection with it.
-            } finally {
-                caller.charge().release();
-            }
-        });
+        Thread worker =
+                admission.newThread(() -> run(work), () -> run(() -> onShed.accept(AdmissionControl.waitedTooLong())));
         thread = worker;
         worker.start();
+    }
+
+    private void run(Runnable work) {
+        try {
+            work.run();
+        } catch (RejectedExecutionException _) {
+            // The gateway has closed, and the connection with it.
+        } finally {
+            caller.charge().release();
+        }
     }
 
     /** Makes a shutdown wait for the answer. To be called before {@link #start}. */
@@ -173,8 +177,12 @@ public final class Call {
     }
 
     public AppendResult abandon(String key) {
+        return submitAbandon(key).join();
+    }
+
+    public CompletableFuture<AppendResult> submitAbandon(String key) {
         Limits.validateKey(key);
-        return commit(Group.abandoning(key)).join().getFirst();
+        return commit(Group.abandoning(key)).thenApply(List::getFirst);
     }
 
     public RuleList rules(String afterName, Consistency consistency) {
@@ -192,10 +200,23 @@ public final class Call {
     }
 
     public ReadResult read(Read read) {
+        return submit(read).join();
+    }
+
+    /** Does not block. The future completes on one of the node's threads. */
+    public CompletableFuture<ReadResult> submit(Read read) {
         Limits.validate(read);
-        ReadResult result = admission.store().read(read, caller).join();
-        if (!AnswerSize.tryCharge(caller.charge(), AnswerSize.of(result))) throw AdmissionControl.overloaded();
-        return result;
+        CompletableFuture<ReadResult> answer = admission.store().read(read, caller);
+        Charge charge = caller.charge().retain();
+        return answer.handle((result, failure) -> {
+            try {
+                if (failure != null) throw AdmissionControl.explain(failure);
+                if (!AnswerSize.tryCharge(charge, AnswerSize.of(result))) throw AdmissionControl.overloaded();
+                return result;
+            } finally {
+                charge.release();
+            }
+        });
     }
 
     public KeyLookup lookUp(String key, Consistency consistency) {

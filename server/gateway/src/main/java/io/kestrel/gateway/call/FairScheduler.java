@@ -36,7 +36,8 @@ public final class FairScheduler {
 
     /** To be called on that loop. */
     public static FairScheduler of(EventExecutor loop) {
-        if (!OF_THIS_LOOP.isSet()) OF_THIS_LOOP.set(new FairScheduler(loop));
+        // A warm-up runs channels with loops of their own on this thread.
+        if (!OF_THIS_LOOP.isSet() || !OF_THIS_LOOP.get().loop.equals(loop)) OF_THIS_LOOP.set(new FairScheduler(loop));
         return OF_THIS_LOOP.get();
     }
 
@@ -82,6 +83,11 @@ public final class FairScheduler {
         /** The loop's, since it is the loop that falls behind. */
         public LoadShedder shedder() {
             return shedder;
+        }
+
+        /** How many other connections wait for a turn. */
+        public int othersWaiting() {
+            return lanes.size();
         }
 
         private void takeTurn() {

@@ -10,22 +10,26 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.LoadShedder;
-import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.direct.Encoded;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A call with one request, and one answer or a stream of them. It waits for its connection's turn like any other request. */
 final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Service.Out<A> {
-    /** @param onFailure for a method whose answer has room for a failure */
+    /**
+     * @param blocks if not, it answers through {@link #when}
+     * @param onFailure for a method whose answer has room for a failure
+     */
     record Handler<Q extends Message, A>(
             MethodDescriptor<Q, A> method,
             Service.Streaming<Q, A> body,
+            boolean blocks,
             @Nullable Function<RuntimeException, A> onFailure,
             Function<RuntimeException, StatusRuntimeException> toStatus) {
         Q prototype() {
@@ -118,14 +122,25 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
         stream.send(message);
     }
 
+    @Override
+    public <R> void when(CompletableFuture<R> outcome, Function<R, A> toWire) {
+        outcome.whenComplete((result, failure) -> stream.onLoop(() -> {
+            if (failure != null) {
+                fail(AdmissionControl.explain(failure));
+                return;
+            }
+            accept(toWire.apply(result));
+            stream.close(GrpcServer.OK);
+        }));
+    }
+
     private void begin(Call started, byte[] bytes, boolean shed) {
         try {
-            if (shed) {
-                admission.countShed();
-                throw Unavailable.overloaded();
-            }
+            if (shed) throw AdmissionControl.waitedTooLong();
             started.admit();
-            started.start(() -> serve(started, bytes));
+            if (handler.blocks() || bytes.length > AdmissionControl.LARGE_REQUEST_BYTES)
+                started.start(() -> serve(started, bytes), this::fail);
+            else serve(started, bytes);
         } catch (InvalidRequestException | UnavailableException e) {
             fail(e);
         }
@@ -142,7 +157,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
             fail(e);
             return;
         }
-        stream.onLoop(() -> stream.close(GrpcServer.OK));
+        if (handler.blocks()) stream.onLoop(() -> stream.close(GrpcServer.OK));
     }
 
     private Q parse(byte[] bytes) {

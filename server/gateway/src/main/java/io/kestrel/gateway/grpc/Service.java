@@ -13,6 +13,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class Service {
     public interface Out<A> extends Consumer<A> {
         /** Tells the client that its call is under way. The first message does that too. */
         void open();
+
+        /** Ends the call with this outcome, when it comes. */
+        <R> void when(CompletableFuture<R> outcome, Function<R, A> toWire);
     }
 
     public Service(
@@ -55,14 +59,18 @@ public final class Service {
         return streaming(method, (request, call, out) -> out.accept(body.answer(request, call)));
     }
 
-    /** For a method whose answer has room for a failure. */
-    public <Q extends Message, A> Service unary(
-            MethodDescriptor<Q, A> method, Unary<Q, A> body, Function<RuntimeException, A> onFailure) {
-        return bind(method, (request, call, out) -> out.accept(body.answer(request, call)), onFailure);
+    /**
+     * For a method that never blocks, and so needs no thread. It answers through {@link Out#when}.
+     *
+     * @param onFailure for a method whose answer has room for a failure
+     */
+    <Q extends Message, A> Service async(
+            MethodDescriptor<Q, A> method, Streaming<Q, A> body, @Nullable Function<RuntimeException, A> onFailure) {
+        return bind(method, body, false, onFailure);
     }
 
     public <Q extends Message, A> Service streaming(MethodDescriptor<Q, A> method, Streaming<Q, A> body) {
-        return bind(method, body, null);
+        return bind(method, body, true, null);
     }
 
     Service raw(MethodDescriptor<?, ?> method, Method handler) {
@@ -84,8 +92,11 @@ public final class Service {
     }
 
     private <Q extends Message, A> Service bind(
-            MethodDescriptor<Q, A> method, Streaming<Q, A> body, @Nullable Function<RuntimeException, A> onFailure) {
-        var handler = new OneRequest.Handler<>(method, body, onFailure, toStatus);
+            MethodDescriptor<Q, A> method,
+            Streaming<Q, A> body,
+            boolean blocks,
+            @Nullable Function<RuntimeException, A> onFailure) {
+        var handler = new OneRequest.Handler<>(method, body, blocks, onFailure, toStatus);
         return raw(method, (stream, headers, permit) -> new OneRequest<>(handler, stream, headers, permit, admission));
     }
 }

@@ -31,11 +31,15 @@ final class StoreService {
                         StoreGrpc.getExchangeMethod(),
                         (stream, headers, permit) ->
                                 new Exchange(stream, GrpcHeaders.pinnedHistory(headers), permit, admission))
-                .unary(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
-                .unary(StoreGrpc.getReadMethod(), (read, call) -> ToWire.readResult(call.read(FromWire.read(read))))
-                .unary(
+                .async(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
+                .async(
+                        StoreGrpc.getReadMethod(),
+                        (read, call, out) -> out.when(call.submit(FromWire.read(read)), ToWire::readResult),
+                        null)
+                .async(
                         StoreGrpc.getAbandonMethod(),
-                        (request, call) -> ToWire.appendResult(call.abandon(FromWire.abandon(request))),
+                        (request, call, out) ->
+                                out.when(call.submitAbandon(FromWire.abandon(request)), ToWire::appendResult),
                         StoreService::notAppended)
                 .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
                 .unary(StoreGrpc.getListRulesMethod(), StoreService::listRules)
@@ -43,12 +47,13 @@ final class StoreService {
                 .streaming(PageCodec.SUBSCRIBE, StoreService::subscribe);
     }
 
-    private static Wire.AppendResult append(Wire.Append request, Call call) {
+    private static void append(Wire.Append request, Call call, Service.Out<Wire.AppendResult> out) {
         Append append = FromWire.append(request);
-        Wire.AppendResult result = ToWire.appendResult(call.append(append));
-        return request.getKey().isEmpty()
-                ? result.toBuilder().setKey(append.key()).build()
-                : result;
+        String madeKey = request.getKey().isEmpty() ? append.key() : null;
+        out.when(call.submit(append), answer -> {
+            Wire.AppendResult result = ToWire.appendResult(answer);
+            return madeKey == null ? result : result.toBuilder().setKey(madeKey).build();
+        });
     }
 
     private static Wire.AppendResult notAppended(RuntimeException failure) {
@@ -61,19 +66,19 @@ final class StoreService {
     }
 
     private static Wire.KeyLookup lookUp(Wire.LookUp request, Call call) {
-        FromWire.requireKnownFields(request);
+
         return ToWire.keyLookup(
                 call.lookUp(request.getKey(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
     }
 
     private static Wire.RuleList listRules(Wire.ListRulesRequest request, Call call) {
-        FromWire.requireKnownFields(request);
+
         return RuleWire.toWire(
                 call.rules(request.getAfter(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
     }
 
     private static void scan(Wire.ScanRequest request, Call call, Consumer<EventPage> out) {
-        FromWire.requireKnownFields(request);
+
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Selection selection = FromWire.selection(request.getSelection());
         Limits.validate(selection.query());
@@ -100,7 +105,7 @@ final class StoreService {
     }
 
     private static void subscribe(Wire.SubscribeRequest request, Call call, Consumer<EventPage> out) {
-        FromWire.requireKnownFields(request);
+
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Position after = FromWire.position("after", request.getAfter());
         call.subscribe(

@@ -6,6 +6,7 @@ import io.kestrel.gateway.access.TokenState;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.Client;
+import io.kestrel.gateway.call.FairScheduler;
 import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final long MOST_DISCARDED_BYTES = 8L * Upload.LARGEST_BODY_BYTES;
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+    /** With fewer waiting, a long wait was a pause and not an overload. */
+    private static final int LEAST_QUEUE_TO_SHED = 16;
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Channel channel;
@@ -41,6 +45,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final AdmissionControl admission;
     private final Router router;
     private final Client client;
+    private final FairScheduler.Lane lane;
     private final HeadMeter headMeter;
     private final Queue<Upload> waiting = new ArrayDeque<>();
 
@@ -59,6 +64,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.router = router;
         this.accessControl = accessControl;
         this.client = client;
+        this.lane = FairScheduler.of(channel.eventLoop()).newLane();
         this.headMeter = new HeadMeter(client::requests);
     }
 
@@ -162,20 +168,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(waiting.isEmpty());
         if (next == null) return;
         answering = true;
+        if (isSpared(next.head())) {
+            serve(next, Duration.ZERO, false);
+            return;
+        }
+        // A busy loop is late to its sockets too, so a wait begins when the kernel has the request.
+        long nowNanos = System.nanoTime();
+        long unreadNanos = Transport.sinceArrival(channel).toNanos();
+        long stamp = lane.shedder().onArrival(nowNanos) - (pipelined ? 0 : unreadNanos);
+        lane.add(() -> {
+            boolean shed = lane.othersWaiting() >= LEAST_QUEUE_TO_SHED
+                    && lane.shedder().sheds(stamp);
+            if (channel.isActive()) serve(next, Duration.ofNanos(unreadNanos + System.nanoTime() - nowNanos), shed);
+            else next.release();
+            return false;
+        });
+    }
+
+    private void serve(Upload next, Duration waited, boolean shed) {
         // An HTTP/1.0 client knows no chunks, so only the close can end a long answer.
         boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
         boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
         var response = new Response(channel, modern, written -> written.addListener(_ -> onAnswered(keepOpen)));
         if (!keepOpen) response.header("Connection", "close");
-        boolean spared = isSpared(next.head());
-        Duration waited = spared ? Duration.ZERO : Transport.sinceArrival(channel);
-        if (!spared && !pipelined && SocketQueueShedder.sheds(waited)) {
-            next.release();
-            admission.countShed();
-            response.refuse(SocketQueueShedder.REFUSAL);
-            return;
-        }
         try {
+            if (shed) throw AdmissionControl.waitedTooLong();
             Request request = next.finish();
             Permit permit = new Permit(
                             next.pass(),
@@ -192,6 +209,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     channel::isWritable,
                     next.charge().retain());
             call = started;
+
             if (!request.path().equals(AdminRoutes.STATUS) && !ProbeRoutes.isProbe(request.path())) started.admit();
             router.dispatch(request, permit, started, response);
         } catch (InvalidRequestException | UnavailableException e) {
@@ -202,7 +220,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** A busy loop's queue is in its sockets. Time spent there counts, and what is overdue is not even parsed. */
+    /** What is overdue is not even parsed. */
     private static Duration timeLeft(Request request, Duration waited) {
         Duration left = request.timeout().minus(waited);
         if (left.isPositive()) return left;

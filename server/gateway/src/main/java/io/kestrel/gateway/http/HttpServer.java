@@ -71,7 +71,6 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         client,
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        new SocketQueueShedder(admission),
                         connection.headMeter(),
                         new HttpServerCodec(limits),
                         connection);

@@ -59,13 +59,6 @@ final class Response {
         finish();
     }
 
-    /** With a body that was encoded beforehand. */
-    void refuse(byte[] json) {
-        status = HttpResponseStatus.SERVICE_UNAVAILABLE;
-        header("Retry-After", "1");
-        bytes("application/json", json);
-    }
-
     void json(HttpResponseStatus newStatus, Consumer<JsonOut> content) {
         if (begun) {
             channel.close();

@@ -46,7 +46,9 @@ final class Router {
         boolean blocks = route != null && route.blocks();
         if (blocks) response.paceBy(call);
         if (blocks || request.bodyBytes() > AdmissionControl.LARGE_REQUEST_BYTES)
-            call.start(() -> serve(route, request, permit, call, response));
+            call.start(
+                    () -> serve(route, request, permit, call, response),
+                    shed -> HttpAnswers.sendFailure(response, shed));
         else serve(route, request, permit, call, response);
     }
 

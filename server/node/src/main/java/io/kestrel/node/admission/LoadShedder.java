@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * and from then on the queue is kept short, until nothing has been shed for a second. See journal/overload.md.
  *
  * <p>Its clock runs only while work arrives. So a burst with nothing behind it is served however long that takes, and a
- * pause of the process sheds nothing. It is not safe for several threads.
+ * pause of the process counts as half a second. It is not safe for several threads.
  */
 public final class LoadShedder {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -19,7 +19,7 @@ public final class LoadShedder {
 
     /** Work has arrived. Returns the stamp to show to {@link #sheds} when its turn comes. */
     public long onArrival(long nowNanos) {
-        clockNanos += Math.clamp(nowNanos - lastArrivalNanos, 0, OVERLOADED_NANOS / 2);
+        clockNanos += Math.clamp(nowNanos - lastArrivalNanos, 0, BURST_NANOS / 2);
         lastArrivalNanos = nowNanos;
         return clockNanos;
     }

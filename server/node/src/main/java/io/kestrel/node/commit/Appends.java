@@ -37,7 +37,7 @@ public final class Appends implements AutoCloseable {
     private final TurnKeeper turns;
     private final CommitLoop commitLoop;
     private final Resolver resolver;
-    private final SlowLane slowLane;
+    private final LargeAppendLimiter largeAppends;
     private final FollowerPrecheck precheck;
 
     public Appends(
@@ -70,7 +70,7 @@ public final class Appends implements AutoCloseable {
         this.resolver = new Resolver(
                 state.indexed(), state.applied(), readIndex, workers.resolves(), workers.failures(), commitLoop);
 
-        this.slowLane = new SlowLane(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
+        this.largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines(), memory.newGroup(true));
         this.precheck =
                 new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
@@ -149,7 +149,7 @@ public final class Appends implements AutoCloseable {
             workers.deadlines().watch(pending);
             if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
             else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
-            else turns.admit(pending, slowLane::pass);
+            else turns.admit(pending, largeAppends::pass);
         }
         return pending.answer;
     }

@@ -12,7 +12,6 @@ import java.time.Duration;
  * @param recentBytes the newest batches are kept in memory up to this size
  * @param workerThreads for reads, and as many again for appends that have to look at the disk. Those that
  *     wait for it are not counted.
- * @param mostQueuedCalls for each of those two pools
  * @param subscriptionPace the least time between deliveries to a subscriber that keeps up
  */
 public record NodeSize(
@@ -21,7 +20,7 @@ public record NodeSize(
         CommitTuning commit,
         long recentBytes,
         int workerThreads,
-        int mostQueuedCalls,
+
         Duration subscriptionPace) {
     private static final int MIB = 1 << 20;
 
@@ -54,7 +53,6 @@ public record NodeSize(
                 commit,
                 Math.min(heapBytes / 32, 128L * MIB),
                 Math.clamp(cores / 2, 2, 12),
-                Math.clamp(heapBytes >> 14, 4096, 32_768),
                 Duration.ofMillis(4));
     }
 
@@ -68,27 +66,27 @@ public record NodeSize(
     }
 
     public NodeSize withLog(LogOptions options) {
-        return new NodeSize(options, index, commit, recentBytes, workerThreads, mostQueuedCalls, subscriptionPace);
+        return new NodeSize(options, index, commit, recentBytes, workerThreads, subscriptionPace);
     }
 
     public NodeSize withIndex(IndexOptions options) {
-        return new NodeSize(log, options, commit, recentBytes, workerThreads, mostQueuedCalls, subscriptionPace);
+        return new NodeSize(log, options, commit, recentBytes, workerThreads, subscriptionPace);
     }
 
     public NodeSize withCommit(CommitTuning tuning) {
-        return new NodeSize(log, index, tuning, recentBytes, workerThreads, mostQueuedCalls, subscriptionPace);
+        return new NodeSize(log, index, tuning, recentBytes, workerThreads, subscriptionPace);
     }
 
     public NodeSize withRecentBytes(long bytes) {
-        return new NodeSize(log, index, commit, bytes, workerThreads, mostQueuedCalls, subscriptionPace);
+        return new NodeSize(log, index, commit, bytes, workerThreads, subscriptionPace);
     }
 
     public NodeSize withWorkerThreads(int threads) {
-        return new NodeSize(log, index, commit, recentBytes, threads, mostQueuedCalls, subscriptionPace);
+        return new NodeSize(log, index, commit, recentBytes, threads, subscriptionPace);
     }
 
     public NodeSize withSubscriptionPace(Duration pace) {
-        return new NodeSize(log, index, commit, recentBytes, workerThreads, mostQueuedCalls, pace);
+        return new NodeSize(log, index, commit, recentBytes, workerThreads, pace);
     }
 
     public NodeSize withWindow(WindowSize window) {

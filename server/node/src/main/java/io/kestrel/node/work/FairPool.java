@@ -2,6 +2,7 @@ package io.kestrel.node.work;
 
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
+import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.api.Caller;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,7 +35,7 @@ public final class FairPool implements AutoCloseable {
     private final Map<Long, Client> clients = new HashMap<>();
     private final ArrayDeque<Client> runnable = new ArrayDeque<>();
     private final Failures failures;
-    private final int mostQueued;
+    private final LoadShedder shedder = new LoadShedder();
     private final int threadsForOneClient;
     private final int usualThreads;
     private final Thread.Builder newThreads;
@@ -44,10 +45,10 @@ public final class FairPool implements AutoCloseable {
     private int wantedThreads;
     private int threads;
     private int idleThreads;
-    private int queued;
+
     private boolean closed;
 
-    private record Task<T>(Caller caller, Supplier<T> work, CompletableFuture<T> result) {}
+    private record Task<T>(Caller caller, Supplier<T> work, CompletableFuture<T> result, long stamp) {}
 
     private static final class Client {
         final long id;
@@ -60,13 +61,13 @@ public final class FairPool implements AutoCloseable {
         }
     }
 
-    public FairPool(String name, int threads, int mostQueued, Failures failures) {
-        this(name, threads, mostQueued, failures, DiskWait::ofThisThread);
+    public FairPool(String name, int threads, Failures failures) {
+        this(name, threads, failures, DiskWait::ofThisThread);
     }
 
-    FairPool(String name, int threads, int mostQueued, Failures failures, Supplier<DiskWait> diskWaitOfThisThread) {
+    FairPool(String name, int threads, Failures failures, Supplier<DiskWait> diskWaitOfThisThread) {
         this.failures = failures;
-        this.mostQueued = mostQueued;
+
         this.usualThreads = threads;
         this.threadsForOneClient = Math.max(1, threads / 2);
         this.newThreads = Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon();
@@ -76,12 +77,13 @@ public final class FairPool implements AutoCloseable {
         spareThreads.start();
     }
 
-    /** Fails as unavailable, with the work not begun, if the queue is full or the deadline passes first. Work
+    /** Fails as unavailable, with the work not begun, if it is shed or the deadline passes first. Work
      * that is still walking the index at the deadline is ended. A long walk is ended once before that and begun again, so work must have no
      * effect until it has walked. */
     public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work) {
-        Task<T> task = new Task<>(caller, work, new CompletableFuture<>());
-        return enqueue(task) ? task.result() : CompletableFuture.failedFuture(Unavailable.overloaded());
+        var result = new CompletableFuture<T>();
+        enqueue(caller, work, result);
+        return result;
     }
 
     /** For one stretch of a walk that is known to be long. It has no deadline, so the work must bound itself. */
@@ -89,23 +91,24 @@ public final class FairPool implements AutoCloseable {
         return submit(Caller.within(LONG_WALKERS, Duration.ofDays(1)), work);
     }
 
-    private boolean enqueue(Task<?> task) {
+    /** The memory account bounds the queue. */
+    private <T> void enqueue(Caller caller, Supplier<T> work, CompletableFuture<T> result) {
+        long nowNanos = System.nanoTime();
         acquire();
         try {
-            Client client = clients.get(task.caller().client());
-            // A client may hold only as much as is still free, so there is always room for one that holds little.
-            if (closed || (client == null ? 0 : client.tasks.size()) >= mostQueued - queued) return false;
-            if (client == null) client = clients.computeIfAbsent(task.caller().client(), Client::new);
-            // An append that times out is answered at once, but is held here until its turn.
-            task.caller().charge().retain();
-            client.tasks.addLast(task);
-            queued++;
-            if (offerTurn(client)) wakeOne();
-            if (runnable.size() > idleThreads) spareThreads.onBacklog();
-            return true;
+            if (!closed) {
+                Client client = clients.computeIfAbsent(caller.client(), Client::new);
+                // An append that times out is answered at once, but is held here until its turn.
+                caller.charge().retain();
+                client.tasks.addLast(new Task<>(caller, work, result, shedder.onArrival(nowNanos)));
+                if (offerTurn(client)) wakeOne();
+                if (runnable.size() > idleThreads) spareThreads.onBacklog();
+                return;
+            }
         } finally {
             lock.unlock();
         }
+        result.completeExceptionally(Unavailable.stopping());
     }
 
     private boolean hasBacklog() {
@@ -145,6 +148,7 @@ public final class FairPool implements AutoCloseable {
         Client client = null;
         while (true) {
             Task<?> task;
+            boolean shed;
             acquire();
             try {
                 if (client != null) finished(client);
@@ -167,13 +171,15 @@ public final class FairPool implements AutoCloseable {
                 client.inTurn = false;
                 client.running++;
                 task = client.tasks.removeFirst();
-                queued--;
+                // A long walk waits for all the others by design, and may be part of a stream.
+                shed = client.id != LONG_WALKERS && shedder.sheds(task.stamp());
                 offerTurn(client);
                 if (!runnable.isEmpty()) wakeOne();
             } finally {
                 lock.unlock();
             }
-            run(task);
+            if (shed) task.result().completeExceptionally(Unavailable.overloaded());
+            else run(task);
             task.caller().charge().release();
         }
     }
@@ -217,9 +223,7 @@ public final class FairPool implements AutoCloseable {
             task.result().complete(TimeLimit.until(endNanos, task.work()));
         } catch (OutOfTimeException tooLong) {
             if (!onTrial) task.result().completeExceptionally(failures.explain(tooLong));
-            else if (!enqueue(new Task<>(
-                    new Caller(LONG_WALKERS, caller.deadlineNanos(), caller.charge()), task.work(), task.result())))
-                task.result().completeExceptionally(Unavailable.overloaded());
+            else enqueue(new Caller(LONG_WALKERS, caller.deadlineNanos(), caller.charge()), task.work(), task.result());
         } catch (RuntimeException failure) {
             task.result().completeExceptionally(failures.explain(failure));
         }

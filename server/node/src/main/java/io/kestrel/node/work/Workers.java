@@ -21,13 +21,13 @@ public record Workers(
         Failures failures,
         Consumer<Throwable> onFatal)
         implements AutoCloseable {
-    public static Workers start(int threads, int mostQueued, Failures failures, Consumer<Throwable> onFatal) {
+    public static Workers start(int threads, Failures failures, Consumer<Throwable> onFatal) {
         int answerThreads = Math.max(1, threads / 4);
         ThreadFactory answering =
                 Thread.ofPlatform().name("kestrel-answers-", 0).daemon().factory();
         return new Workers(
-                new FairPool("read", threads, mostQueued, failures),
-                new FairPool("resolve", threads, mostQueued, failures),
+                new FairPool("read", threads, failures),
+                new FairPool("resolve", threads, failures),
                 new ThreadPoolExecutor(
                         answerThreads,
                         answerThreads,

@@ -24,7 +24,7 @@ class LargeAppendsTest {
 
     private final Deadlines deadlines = new Deadlines(_ -> {});
     private final BlockingQueue<PendingAppend> onward = new LinkedBlockingQueue<>();
-    private final SlowLane lane = new SlowLane(MIB, deadlines, onward::add);
+    private final LargeAppendLimiter lane = new LargeAppendLimiter(MIB, deadlines, onward::add);
 
     @AfterEach
     void stop() {

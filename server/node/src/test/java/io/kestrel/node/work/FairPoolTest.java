@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.condition.OS;
 
 class FairPoolTest {
     private final CompletableFuture<Boolean> diskAnswers = new CompletableFuture<>();
-    private final FairPool pool = new FairPool("test", 4, 100, new Failures(_ -> {}));
+    private final FairPool pool = new FairPool("test", 4, new Failures(_ -> {}));
 
     @AfterEach
     void stop() {
@@ -32,13 +33,18 @@ class FairPoolTest {
     }
 
     @Test
-    void aClientWhoseQueriesNeverEndTakesNeitherAllThreadsNorTheWholeQueue() {
+    void aClientWhoseQueriesNeverEndLeavesThreadsForOthersAndItsQueueIsShed() {
         List<CompletableFuture<Boolean>> greedy = Stream.generate(() -> pool.submit(client(1), diskAnswers::join))
                 .limit(200)
                 .toList();
 
-        assertThat(greedy.getLast()).isCompletedExceptionally();
-        assertThat(pool.submit(client(2), () -> "answered")).succeedsWithin(Duration.ofSeconds(60));
+        for (long until = System.nanoTime() + 1_500_000_000;
+                until - System.nanoTime() > 0;
+                LockSupport.parkNanos(10_000_000))
+            assertThat(pool.submit(client(2), () -> "answered")).succeedsWithin(Duration.ofSeconds(60));
+        diskAnswers.complete(true);
+
+        assertThatThrownBy(greedy.getLast()::join).hasMessageContaining("overloaded");
     }
 
     @Test
@@ -69,7 +75,7 @@ class FairPoolTest {
             Thread self = Thread.currentThread();
             return () -> onDisk.contains(self);
         };
-        try (var growing = new FairPool("test", 4, 100, new Failures(_ -> {}), diskWait)) {
+        try (var growing = new FairPool("test", 4, new Failures(_ -> {}), diskWait)) {
             for (int id = 0; id < 40; id++) {
                 var _ = growing.submit(client(id), () -> onDisk.add(Thread.currentThread()) && diskAnswers.join());
             }

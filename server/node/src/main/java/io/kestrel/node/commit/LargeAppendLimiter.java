@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * a batch's worth of large ones is under way at once, and each leaves its room empty for as long again as it took. Their
  * clients take turns. One that waits here has not been judged, so it can still be Refused. See journal/overload.md.
  */
-final class SlowLane {
+final class LargeAppendLimiter {
     private static final int LARGE_MEMBER_BYTES = 64 << 10;
     private static final long COMPANY_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** One that took longer met a fault, which says nothing about its cost. */
@@ -31,7 +31,7 @@ final class SlowLane {
     private long sawSmallNanos = System.nanoTime() - COMPANY_NANOS;
     private long takenBytes;
 
-    SlowLane(int roomBytes, Deadlines deadlines, Consumer<PendingAppend> onward) {
+    LargeAppendLimiter(int roomBytes, Deadlines deadlines, Consumer<PendingAppend> onward) {
         this.roomBytes = roomBytes;
         this.deadlines = deadlines;
         this.onward = onward;
