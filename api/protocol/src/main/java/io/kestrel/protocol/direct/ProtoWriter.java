@@ -77,11 +77,6 @@ final class ProtoWriter {
         size += length;
     }
 
-    /** Forgets what was written after {@link #size()} gave this. */
-    void cutTo(int earlierSize) {
-        size = earlierSize;
-    }
-
     /** Fields that are encoded already. */
     void raw(byte[] fields) {
         reserve(fields.length);

@@ -46,9 +46,10 @@ public final class RepliesMessage {
         return out.size();
     }
 
-    /** Takes back what was added since the message had this size. */
-    public void cutTo(int sizeBytes) {
-        out.cutTo(sizeBytes);
+    /** Starts another message in the same memory, so the last one must have been sent. */
+    public RepliesMessage clear() {
+        out.clear();
+        return this;
     }
 
     public Encoded finish() {

@@ -17,16 +17,24 @@ final class PlainFields {
     private static final int VARINT = 0;
     private static final int LENGTH_DELIMITED = 2;
 
-    private final byte[] bytes;
+    private static final byte[] NOTHING = {};
+
+    private final NameCache names = new NameCache();
+    private byte[] bytes = NOTHING;
     private int at;
     private int end;
     private int wireType;
     private int fields;
 
-    PlainFields(byte[] bytes, int offset, int length) {
-        this.bytes = bytes;
-        this.at = offset;
-        this.end = offset + length;
+    void open(byte[] message, int offset, int length) {
+        bytes = message;
+        at = offset;
+        end = offset + length;
+        fields = 0;
+    }
+
+    void close() {
+        bytes = NOTHING;
     }
 
     /** The number of the next field, or 0 at the end of the message. */
@@ -56,7 +64,18 @@ final class PlainFields {
     }
 
     String text() {
+        return text(length());
+    }
+
+    /** A type or a tag. */
+    String name() {
         int length = length();
+        if (!(names.get(bytes, at, length) instanceof String name)) return text(length);
+        at += length;
+        return name;
+    }
+
+    private String text(int length) {
         String text = new String(bytes, at, length, StandardCharsets.UTF_8);
         // This is what bytes that are not UTF-8 turn into.
         if (text.indexOf('\uFFFD') >= 0) throw new Unusual();

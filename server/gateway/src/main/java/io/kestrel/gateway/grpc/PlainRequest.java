@@ -19,6 +19,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,23 +35,51 @@ final class PlainRequest {
     private static final int ENTRY_KEY = 1;
     private static final int ENTRY_VALUE = 2;
 
-    private final PlainFields in;
+    private static final FastThreadLocal<PlainRequest> OF_THIS_LOOP = new FastThreadLocal<>() {
+        @Override
+        protected PlainRequest initialValue() {
+            return new PlainRequest();
+        }
+    };
 
-    private PlainRequest(PlainFields in) {
-        this.in = in;
-    }
+    private final PlainFields in = new PlainFields();
+
+    // Each list is gathered here, and then made once at its size. None is nested in another of its kind.
+    private final List<Clause> shared = new ArrayList<>();
+    private final List<Append> members = new ArrayList<>();
+    private final List<Event> events = new ArrayList<>();
+    private final List<Clause> clauses = new ArrayList<>();
+    private final List<Limit> limits = new ArrayList<>();
+    private final List<Selection> selections = new ArrayList<>();
+    private final List<Query.Item> items = new ArrayList<>();
+    private final List<String> types = new ArrayList<>();
+    private final List<String> tags = new ArrayList<>();
+
+    private PlainRequest() {}
 
     /** It charges afterwards, so what is large is left to {@link RequestParser}, which counts before it builds. */
     static @Nullable ExchangeRequest tryRead(byte[] bytes, int offset, int length, Charge charge) {
         if (length > AdmissionControl.LARGE_REQUEST_BYTES) return null;
+        PlainRequest reader = OF_THIS_LOOP.get();
+        reader.in.open(bytes, offset, length);
+        boolean whole = false;
         try {
-            var in = new PlainFields(bytes, offset, length);
-            ExchangeRequest request = new PlainRequest(in).request();
-            if (!charge.tryGrow(Charge.ofRequest(length, in.fields()))) throw AdmissionControl.overloaded();
+            ExchangeRequest request = reader.request();
+            whole = true;
+            if (!charge.tryGrow(Charge.ofRequest(length, reader.in.fields()))) throw AdmissionControl.overloaded();
             return request;
         } catch (Unusual | InvalidRequestException _) {
             return null;
+        } finally {
+            // Whatever went wrong, nothing of this request may be left for the next.
+            if (!whole) reader.forgetUnfinishedLists();
+            reader.in.close();
         }
+    }
+
+    private void forgetUnfinishedLists() {
+        for (List<?> list : List.of(shared, members, events, clauses, limits, selections, items, types, tags))
+            list.clear();
     }
 
     private ExchangeRequest request() {
@@ -74,33 +103,28 @@ final class PlainRequest {
     }
 
     private Group group() {
-        List<Clause> shared = List.of();
-        List<Append> members = List.of();
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
-                case Wire.Group.SHARED_FIELD_NUMBER -> shared = plus(shared, clause());
-                case Wire.Group.MEMBERS_FIELD_NUMBER -> members = plus(members, append());
+                case Wire.Group.SHARED_FIELD_NUMBER -> shared.add(clause());
+                case Wire.Group.MEMBERS_FIELD_NUMBER -> members.add(append());
                 default -> throw new Unusual();
             }
         }
         in.leave(outer);
-        return new Group(new Condition(shared), members);
+        return new Group(condition(shared), take(members));
     }
 
     private Append append() {
-        List<Event> events = List.of();
-        List<Clause> clauses = List.of();
         String key = "";
-        List<Limit> limits = List.of();
         boolean wantsMissed = false;
         boolean neverSent = false;
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
-                case Wire.Append.EVENTS_FIELD_NUMBER -> events = plus(events, event());
-                case Wire.Append.CONDITION_FIELD_NUMBER -> clauses = plus(clauses, clause());
-                case Wire.Append.LIMITS_FIELD_NUMBER -> limits = plus(limits, limit());
+                case Wire.Append.EVENTS_FIELD_NUMBER -> events.add(event());
+                case Wire.Append.CONDITION_FIELD_NUMBER -> clauses.add(clause());
+                case Wire.Append.LIMITS_FIELD_NUMBER -> limits.add(limit());
                 case Wire.Append.NEVER_SENT_FIELD_NUMBER -> neverSent = in.number() != 0;
                 case Wire.Append.KEY_FIELD_NUMBER -> key = in.text();
                 case Wire.Append.WANTS_MISSED_FIELD_NUMBER -> wantsMissed = in.number() != 0;
@@ -109,7 +133,7 @@ final class PlainRequest {
         }
         in.leave(outer);
         if (key.isEmpty()) throw new Unusual();
-        return new Append(events, new Condition(clauses), limits, key, wantsMissed, neverSent);
+        return new Append(take(events), condition(clauses), take(limits), key, wantsMissed, neverSent);
     }
 
     private Limit limit() {
@@ -131,15 +155,14 @@ final class PlainRequest {
 
     private Event event() {
         String type = "";
-        List<String> tags = List.of();
         Data data = Data.EMPTY;
         String id = "";
         Map<String, String> metadata = Map.of();
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
-                case Wire.Event.TYPE_FIELD_NUMBER -> type = in.text();
-                case Wire.Event.TAGS_FIELD_NUMBER -> tags = plus(tags, in.text());
+                case Wire.Event.TYPE_FIELD_NUMBER -> type = in.name();
+                case Wire.Event.TAGS_FIELD_NUMBER -> tags.add(in.name());
                 case Wire.Event.DATA_FIELD_NUMBER -> data = Data.wrap(in.bytes());
                 case Wire.Event.ID_FIELD_NUMBER -> id = in.text();
                 case Wire.Event.METADATA_FIELD_NUMBER -> metadata = withEntry(metadata);
@@ -147,7 +170,7 @@ final class PlainRequest {
             }
         }
         in.leave(outer);
-        return new Event(type, tags, data, FromWire.uuid("id", id), metadata);
+        return new Event(type, take(tags), data, FromWire.uuid("id", id), metadata);
     }
 
     private Map<String, String> withEntry(Map<String, String> entries) {
@@ -186,18 +209,17 @@ final class PlainRequest {
     }
 
     private Read read() {
-        List<Selection> selections = List.of();
         Consistency consistency = Consistency.FRESH;
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
-                case Wire.Read.SELECTIONS_FIELD_NUMBER -> selections = plus(selections, selection());
+                case Wire.Read.SELECTIONS_FIELD_NUMBER -> selections.add(selection());
                 case Wire.Read.AT_LEAST_FIELD_NUMBER -> consistency = FromWire.consistency(true, in.number());
                 default -> throw new Unusual();
             }
         }
         in.leave(outer);
-        return new Read(selections, consistency);
+        return new Read(take(selections), consistency);
     }
 
     private Selection selection() {
@@ -231,29 +253,26 @@ final class PlainRequest {
     }
 
     private Query query() {
-        List<Query.Item> items = List.of();
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
             if (field != Wire.Query.ITEMS_FIELD_NUMBER) throw new Unusual();
-            items = plus(items, item());
+            items.add(item());
         }
         in.leave(outer);
-        return new Query(items);
+        return new Query(take(items));
     }
 
     private Query.Item item() {
-        List<String> types = List.of();
-        List<String> tags = List.of();
         int outer = in.enter();
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
-                case Wire.QueryItem.TYPES_FIELD_NUMBER -> types = plus(types, in.text());
-                case Wire.QueryItem.TAGS_FIELD_NUMBER -> tags = plus(tags, in.text());
+                case Wire.QueryItem.TYPES_FIELD_NUMBER -> types.add(in.name());
+                case Wire.QueryItem.TAGS_FIELD_NUMBER -> tags.add(in.name());
                 default -> throw new Unusual();
             }
         }
         in.leave(outer);
-        return new Query.Item(types, tags);
+        return new Query.Item(take(types), take(tags));
     }
 
     /** Protobuf would merge a second one into the first. */
@@ -262,13 +281,21 @@ final class PlainRequest {
         return value;
     }
 
+    private static Condition condition(List<Clause> gathered) {
+        return gathered.isEmpty() ? Condition.NONE : new Condition(take(gathered));
+    }
+
     /** Most lists are short, and the model keeps an immutable one without copying it. */
-    private static <T> List<T> plus(List<T> list, T next) {
-        if (list.isEmpty()) return List.of(next);
-        if (list.size() == 1) return List.of(list.get(0), next);
-        if (list.size() == 2) return List.of(list.get(0), list.get(1), next);
-        List<T> longer = list instanceof ArrayList ? list : new ArrayList<>(list);
-        longer.add(next);
-        return longer;
+    private static <T> List<T> take(List<T> gathered) {
+        List<T> list = switch (gathered.size()) {
+            case 0 -> List.of();
+            case 1 -> List.of(gathered.get(0));
+            case 2 -> List.of(gathered.get(0), gathered.get(1));
+            case 3 -> List.of(gathered.get(0), gathered.get(1), gathered.get(2));
+            case 4 -> List.of(gathered.get(0), gathered.get(1), gathered.get(2), gathered.get(3));
+            default -> List.copyOf(gathered);
+        };
+        gathered.clear();
+        return list;
     }
 }

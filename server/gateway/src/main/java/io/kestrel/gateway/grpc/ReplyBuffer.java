@@ -8,6 +8,7 @@ import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RepliesMessage;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ final class ReplyBuffer {
 
     private static final Wire.Refused OVERLOADED =
             ToWire.refused(Unavailable.overloaded().asRefusal());
+
+    /** Nearly every message goes to the socket whole, so the streams of a loop can share one. */
+    private static final FastThreadLocal<RepliesMessage> SPARE = new FastThreadLocal<>();
 
     private final GrpcStream stream;
     private final EventStore store;
@@ -88,6 +92,7 @@ final class ReplyBuffer {
         if (membersHaveChanged())
             full.add(Wire.Replies.newBuilder().setMembersChanged(true).build());
         stream.send(full.finish());
+        if (stream.heldBytes() == 0) SPARE.set(full.clear());
         long unchargedBytes = stream.heldBytes() - unsent.bytes();
         if (unpaid && !unsent.tryGrow(unchargedBytes)) stream.abort(MessageReader.NO_ROOM);
         else unsent.resize(stream.heldBytes());
@@ -133,7 +138,9 @@ final class ReplyBuffer {
     }
 
     private RepliesMessage message() {
-        if (message == null) message = new RepliesMessage();
+        if (message == null) {
+            message = SPARE.getAndSet(null) instanceof RepliesMessage spare ? spare : new RepliesMessage();
+        }
         return message;
     }
 }

@@ -46,7 +46,9 @@ final class StoreRoutes {
         Append append = request.json(in -> FromJson.loneAppend(in, request.idempotencyKey()));
         response.when(call.submit(append), answer -> {
             if (isKeyReused(answer))
-                call.start(() -> sendKeyReused((AppendResult.Invalid) answer, append.key(), call, response), _ -> HttpAnswers.sendKeyReused(response, (AppendResult.Invalid) answer, null));
+                call.start(
+                        () -> sendKeyReused((AppendResult.Invalid) answer, append.key(), call, response),
+                        _ -> HttpAnswers.sendKeyReused(response, (AppendResult.Invalid) answer, null));
             else HttpAnswers.send(response, answer, append.key());
         });
     }
