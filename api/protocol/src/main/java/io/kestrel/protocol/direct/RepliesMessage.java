@@ -32,6 +32,13 @@ public final class RepliesMessage {
         out.end(reply);
     }
 
+    /** @param answer a {@code Reply} with no id, encoded once for many requests */
+    public void add(long id, byte[] answer) {
+        int reply = begin(id);
+        out.raw(answer);
+        out.end(reply);
+    }
+
     public void add(Wire.Reply reply) {
         byte[] bytes = reply.toByteArray();
         out.presentBytes(Wire.Replies.REPLIES_FIELD_NUMBER, bytes, 0, bytes.length);

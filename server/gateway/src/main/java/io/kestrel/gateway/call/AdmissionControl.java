@@ -55,6 +55,7 @@ public final class AdmissionControl {
     /** For calls that wait for a carrier thread. */
     private final LoadShedder virtualThreads = new LoadShedder();
 
+    private final ConnectionLimit connections = new ConnectionLimit(Transport.mostConnections());
     private final PagePool pages;
     private final AtomicLong clients = new AtomicLong();
     private final LongAdder unanswered = new LongAdder();
@@ -80,6 +81,10 @@ public final class AdmissionControl {
 
     public EventStore store() {
         return store;
+    }
+
+    ConnectionLimit connections() {
+        return connections;
     }
 
     PagePool pages() {

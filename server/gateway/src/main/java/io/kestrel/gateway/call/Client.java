@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection, which is the unit of fairness, and its shares of the account. As a handler in the connection's pipeline it
@@ -32,6 +33,9 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private final Map<TokenState, Shares> sharesByToken = HashMap.newHashMap(1);
     private final Shares asStranger;
     private Shares shares;
+    /** The first token that had room for it. */
+    private @Nullable TokenState owner;
+
     private Charge connection = Charge.NONE;
     private Charge unwritten = Charge.NONE;
 
@@ -49,9 +53,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
     /** From now on it spends this token's part of the account. Returns false if that has no room for another connection. */
     public boolean identify(TokenState pass) {
         shares = sharesByToken.computeIfAbsent(pass, admission::newShares);
-        if (connection.bytes() > 0) return true;
+        if (owner != null) return true;
+        connection.release();
         connection = shares.requests().open();
-        return connection.tryGrow(CONNECTION_BYTES);
+        if (connection.tryGrow(CONNECTION_BYTES) && admission.connections().tryOpen(pass)) owner = pass;
+        return owner != null;
     }
 
     public Share requests() {
@@ -73,6 +79,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
+        if (owner != null) admission.connections().close(owner);
         connection.release();
         unwritten.release();
         asStranger.close();

@@ -48,6 +48,11 @@ final class Http2Connection extends ByteToMessageDecoder {
     /** So wide that only the streams' own windows count, and a stalled stream holds up no other. */
     private static final int WINDOW_BYTES = 1 << 30;
 
+    /** A few bytes can make a frame that costs microseconds, so after this many it reads on only in its next turn. */
+    private static final int FRAMES_PER_PASS = 1024;
+    /** Each of these may touch every stream. */
+    private static final int MOST_SETTINGS_PER_CHECK = 1000;
+
     private static final int CHECK_SECONDS = 30;
     private static final int MOST_SILENT_CHECKS = 3;
     private static final int MOST_IDLE_CHECKS = 10;
@@ -69,6 +74,8 @@ final class Http2Connection extends ByteToMessageDecoder {
     private int lastStreamId;
     private int firstSendWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
     private int unacknowledgedBytes;
+    private int framesInPass;
+    private int settingsSinceCheck;
     private int silentChecks;
     private int idleChecks;
     private boolean greeted;
@@ -98,9 +105,17 @@ final class Http2Connection extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws Http2Exception {
         silentChecks = 0;
+        if (++framesInPass == FRAMES_PER_PASS) awaitTurn();
         if (failed) in.skipBytes(in.readableBytes());
         else if (greeted) reader.readFrame(context, in, frames);
         else readPreface(in);
+    }
+
+    /** The decoder's own would read on, though reading has been switched off. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        framesInPass = 0;
+        discardSomeReadBytes();
     }
 
     @Override
@@ -167,6 +182,14 @@ final class Http2Connection extends ByteToMessageDecoder {
         }
     }
 
+    private void awaitTurn() {
+        channel.config().setAutoRead(false);
+        lane.add(() -> {
+            channel.config().setAutoRead(!writer.isClogged());
+            return false;
+        });
+    }
+
     private void readPreface(ByteBuf in) throws Http2Exception {
         ByteBuf preface = Http2CodecUtil.connectionPrefaceBuf();
         int length = Math.min(preface.readableBytes(), in.readableBytes());
@@ -178,6 +201,7 @@ final class Http2Connection extends ByteToMessageDecoder {
 
     /** Finds peers that died without a word, and connections that nobody uses. */
     private void check() {
+        settingsSinceCheck = 0;
         idleChecks = streams.isEmpty() ? idleChecks + 1 : 0;
         if (silentChecks == MOST_SILENT_CHECKS) channel.close();
         else if (idleChecks >= MOST_IDLE_CHECKS) goAway();
@@ -240,6 +264,8 @@ final class Http2Connection extends ByteToMessageDecoder {
 
         @Override
         public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
+            if (++settingsSinceCheck > MOST_SETTINGS_PER_CHECK)
+                throw Http2Exception.connectionError(Http2Error.ENHANCE_YOUR_CALM, "too many settings");
             writer.acknowledge(settings);
             int change = Objects.requireNonNullElse(settings.initialWindowSize(), firstSendWindow) - firstSendWindow;
             firstSendWindow += change;

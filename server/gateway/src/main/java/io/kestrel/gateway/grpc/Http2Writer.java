@@ -106,8 +106,11 @@ final class Http2Writer {
         out = null;
         if (full == null) return;
         channel.writeAndFlush(full, channel.voidPromise());
-        if (channel.bytesBeforeWritable() > MOST_UNWRITTEN_BYTES)
-            channel.config().setAutoRead(false);
+        if (isClogged()) channel.config().setAutoRead(false);
+    }
+
+    boolean isClogged() {
+        return channel.bytesBeforeWritable() > MOST_UNWRITTEN_BYTES;
     }
 
     void closeWhenWritten() {

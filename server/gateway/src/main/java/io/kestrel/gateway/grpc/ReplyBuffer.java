@@ -18,8 +18,10 @@ final class ReplyBuffer {
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final long MEMBERS_CHECK_NANOS = 50_000_000;
 
-    private static final Wire.Refused OVERLOADED =
-            ToWire.refused(Unavailable.overloaded().asRefusal());
+    private static final byte[] OVERLOADED = Wire.Reply.newBuilder()
+            .setRefused(ToWire.refused(Unavailable.overloaded().asRefusal()))
+            .build()
+            .toByteArray();
 
     /** Nearly every message goes to the socket whole, so the streams of a loop can share one. */
     private static final FastThreadLocal<RepliesMessage> SPARE = new FastThreadLocal<>();
@@ -57,7 +59,7 @@ final class ReplyBuffer {
     }
 
     void addOverloaded(long id) {
-        message().add(Wire.Reply.newBuilder().setId(id).setRefused(OVERLOADED).build());
+        message().add(id, OVERLOADED);
         if (message().sizeBytes() >= MESSAGE_BYTES) flush();
     }
 

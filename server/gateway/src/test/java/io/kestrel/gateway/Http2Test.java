@@ -1,0 +1,214 @@
+package io.kestrel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** The gRPC server, spoken to frame by frame, as no library would. */
+class Http2Test extends GatewayTest {
+    private static final Append SALE = Append.of(Event.of("SeatSold", "seat:A1"));
+
+    private record Frame(int type, int flags, byte[] payload) {}
+
+    @Test
+    void aRequestMayArriveAndItsAnswerLeaveAByteAtATime() throws Exception {
+        try (Socket socket = open()) {
+            var out = new Frames()
+                    .setting(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE, 1)
+                    .call(1, "Append");
+            for (byte next : prefixed(ToWire.append(SALE).toByteArray())) out.add(Http2FrameTypes.DATA, 0, 1, next);
+            out.add(Http2FrameTypes.DATA, Http2Flags.END_STREAM, 1).sendTo(socket);
+
+            var answer = new ByteArrayOutputStream();
+            for (Frame frame = next(socket); !isTrailers(frame); frame = next(socket)) {
+                if (frame.type() != Http2FrameTypes.DATA) continue;
+                assertThat(frame.payload()).hasSize(1);
+                answer.write(frame.payload());
+                new Frames()
+                        .add(Http2FrameTypes.WINDOW_UPDATE, 0, 1, new byte[] {0, 0, 0, 1})
+                        .sendTo(socket);
+            }
+
+            byte[] message = Arrays.copyOfRange(answer.toByteArray(), 5, answer.size());
+            assertThat(answer.toByteArray()).isEqualTo(prefixed(message));
+            assertThat(Wire.AppendResult.parseFrom(message).getCommitted().getFirst())
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aClientThatPingsAndNeverReadsIsNoLongerRead() throws Exception {
+        var sentMegabytes = new AtomicInteger();
+        try (Socket socket = open()) {
+            new Frames()
+                    .setting(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0)
+                    .call(1, "Exchange")
+                    .sendTo(socket);
+            var pings = new Frames();
+            for (int i = 0; i < (1 << 20) / 17; i++) pings.add(Http2FrameTypes.PING, 0, 0, new byte[8]);
+            CompletableFuture.runAsync(
+                    () -> {
+                        try {
+                            for (; sentMegabytes.incrementAndGet() < 200; ) pings.sendTo(socket);
+                        } catch (IOException _) {
+                            // The test is over.
+                        }
+                    },
+                    Thread.ofPlatform()::start);
+
+            assertThat(restingValue(sentMegabytes))
+                    .as("no more than the kernel holds")
+                    .isLessThan(100);
+            assertServes();
+        }
+    }
+
+    @Test
+    void damagedConversationsLeaveNothingBehind() throws Exception {
+        store.add(3, MEGABYTE);
+        byte[] requests = Wire.Requests.newBuilder()
+                .addRequests(RawExchange.append(1, SALE))
+                .build()
+                .toByteArray();
+        byte[] conversation = new Frames()
+                .setting(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE, 1000)
+                .call(1, "Exchange")
+                .add(Http2FrameTypes.DATA, 0, 1, prefixed(requests))
+                .call(3, "Subscribe")
+                .add(
+                        Http2FrameTypes.DATA,
+                        Http2Flags.END_STREAM,
+                        3,
+                        prefixed(ToWire.subscribe(Query.ALL, Position.START, null)
+                                .toByteArray()))
+                .call(5, "Append")
+                .add(
+                        Http2FrameTypes.DATA,
+                        Http2Flags.END_STREAM,
+                        5,
+                        prefixed(ToWire.append(SALE).toByteArray()))
+                .add(Http2FrameTypes.WINDOW_UPDATE, 0, 3, new byte[] {0, 1, 0, 0})
+                .add(Http2FrameTypes.RST_STREAM, 0, 3, new byte[] {0, 0, 0, 8})
+                .add(Http2FrameTypes.DATA, Http2Flags.END_STREAM, 1, prefixed(new byte[0]))
+                .bytes();
+        var random = new SplittableRandom(1);
+
+        for (int round = 0; round < 2000; round++) {
+            byte[] damaged = conversation.clone();
+            for (int i = random.nextInt(3); i > 0; i--)
+                damaged[random.nextInt(damaged.length)] =
+                        (byte) (random.nextBoolean() ? random.nextInt(10) : random.nextInt());
+            try (Socket socket = open()) {
+                socket.getOutputStream().write(damaged);
+                socket.shutdownOutput();
+                socket.getInputStream().readAllBytes();
+            } catch (SocketException _) {
+                // It was cut off while it was still sending.
+            }
+        }
+
+        assertServes();
+    }
+
+    private void assertServes() {
+        assertThat(StoreGrpc.newBlockingStub(connect())
+                        .append(ToWire.append(Append.of(Event.of("After"))))
+                        .hasCommitted())
+                .isTrue();
+    }
+
+    private Socket open() throws IOException {
+        var socket = new Socket(
+                gateway.grpcAddress().getAddress(), gateway.grpcAddress().getPort());
+        socket.setSoTimeout(60_000);
+        socket.setTcpNoDelay(true);
+        socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+        return socket;
+    }
+
+    private static Frame next(Socket socket) throws IOException {
+        var in = new DataInputStream(socket.getInputStream());
+        int lengthAndType = in.readInt();
+        int flags = in.readUnsignedByte();
+        in.skipNBytes(Integer.BYTES);
+        return new Frame(lengthAndType & 0xFF, flags, in.readNBytes(lengthAndType >>> 8));
+    }
+
+    private static boolean isTrailers(Frame frame) {
+        return frame.type() == Http2FrameTypes.HEADERS && (frame.flags() & Http2Flags.END_STREAM) != 0;
+    }
+
+    private static byte[] prefixed(byte[] message) {
+        return ByteBuffer.allocate(5 + message.length)
+                .put((byte) 0)
+                .putInt(message.length)
+                .put(message)
+                .array();
+    }
+
+    private static final class Frames {
+        private final ByteBuf out = Unpooled.buffer();
+        private final Http2HeadersEncoder hpack = new DefaultHttp2HeadersEncoder();
+
+        Frames add(byte type, int flags, int stream, byte... payload) {
+            out.writeMedium(payload.length)
+                    .writeByte(type)
+                    .writeByte(flags)
+                    .writeInt(stream)
+                    .writeBytes(payload);
+            return this;
+        }
+
+        Frames setting(char key, int value) {
+            return add(
+                    Http2FrameTypes.SETTINGS,
+                    0,
+                    0,
+                    ByteBuffer.allocate(6).putChar(key).putInt(value).array());
+        }
+
+        Frames call(int stream, String method) throws Http2Exception {
+            ByteBuf block = Unpooled.buffer();
+            var headers =
+                    new DefaultHttp2Headers().method("POST").scheme("http").path("/kestrel.v1.Store/" + method);
+            hpack.encodeHeaders(
+                    stream, headers.set("content-type", "application/grpc").set("grpc-timeout", "9S"), block);
+            return add(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, stream, ByteBufUtil.getBytes(block));
+        }
+
+        byte[] bytes() {
+            return ByteBufUtil.getBytes(out);
+        }
+
+        void sendTo(Socket socket) throws IOException {
+            socket.getOutputStream().write(bytes());
+        }
+    }
+}
