@@ -51,6 +51,7 @@ public final class Checker {
                 case Fact.LookUp lookUp -> reads.judge(lookUp);
                 case Fact.Delivered delivered -> reads.judge(delivered);
                 case Fact.Ready ready -> reads.judge(ready);
+                case Fact.HealthyMajority span -> new PauseCheck(survey, verdict).judge(span);
                 case Fact.Copy copy ->
                     verdict.require(
                             Promise.LOGS_ARE_IDENTICAL,

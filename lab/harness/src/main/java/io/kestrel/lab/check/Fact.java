@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Fact.Stopped.class),
     @JsonSubTypes.Type(Fact.Starved.class),
     @JsonSubTypes.Type(Fact.NoMajority.class),
+    @JsonSubTypes.Type(Fact.HealthyMajority.class),
     @JsonSubTypes.Type(Fact.Injected.class),
     @JsonSubTypes.Type(Fact.Observed.class)
 })
@@ -137,6 +138,9 @@ public sealed interface Fact {
     record Starved(String node, long from, long until, long micros) implements Fact {}
 
     record NoMajority(long from, long until) implements Fact {}
+
+    /** From just after a fault until just before the next, a majority of the voters was ready and left alone. */
+    record HealthyMajority(long from, long until, String despite) implements Fact {}
 
     record Injected(String kind, String detail, long from, long until, boolean hit) implements Fact {}
 

@@ -21,6 +21,12 @@ final class Frontier {
         for (int i = earliest.length - 2; i >= 0; i--) earliest[i] = Math.min(earliest[i], earliest[i + 1]);
     }
 
+    /** When a position was first known that was not known by {@code time}, or the end of time. */
+    long nextAdvanceAfter(long time) {
+        long next = before(time + 1) + 1;
+        return next < earliest.length ? earliest[(int) next] : Long.MAX_VALUE;
+    }
+
     /** The highest position that was known strictly before {@code time}. */
     long before(long time) {
         int low = 0;

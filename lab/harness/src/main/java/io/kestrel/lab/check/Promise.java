@@ -45,6 +45,7 @@ public enum Promise {
     WIPED_MAJORITY_STOPS(10, "with more than a minority of disks empty, the cluster stops and says so"),
     EVERY_CALL_SETTLES(11, "after healing, every append and every buyer in a storm has a final answer"),
     SUBSCRIBERS_KEEP_UP(11, "every subscriber reaches the end of the log, though another never reads"),
+    HEALTHY_MAJORITY_SERVES(12, "beside a healthy majority, commits pause for two seconds at most"),
     /** Not a promise of the store, but of the run: without it a pass would mean nothing. */
     THE_RUN_HAD_TEETH(
             -1, "the faults hit, and the run saw commits, conflicts, declines, duplicates, reads and deliveries");

@@ -77,6 +77,11 @@ final class Survey {
         return ruleChanges;
     }
 
+    /** When the first append was acknowledged that lies beyond all that had been by {@code time}. */
+    long nextAcknowledgementAfter(long time) {
+        return acknowledged.nextAdvanceAfter(time);
+    }
+
     /** 0 if the key was never committed. */
     long firstPositionOf(String key) {
         return firstOfKey.get(Digests.of(key));
@@ -117,6 +122,16 @@ final class Survey {
             if (starved.node().equals(call.node())) total += Math.max(0, starved.micros() - outside);
         }
         return total;
+    }
+
+    /** The same, for the node that waited longest. */
+    long mostStarvedMicros(long from, long until) {
+        return starvations.stream()
+                .map(Fact.Starved::node)
+                .distinct()
+                .mapToLong(node -> starvedMicrosDuring(new Call(node, Call.Route.DIRECT, from, until)))
+                .max()
+                .orElse(0);
     }
 
     boolean noMajorityThroughout(long from, long until) {

@@ -50,7 +50,17 @@ public enum Fault {
     /** A voter returns with committed entries of another term and other events. It comes once, under load. */
     FORKED_LOG(Reach.FINALE, Edition.V2),
     /** Frozen voters that hold acknowledged events are given up, and then wake. It comes last of all. */
-    ACCEPTED_LOSS(Reach.FINALE, Edition.V2);
+    ACCEPTED_LOSS(Reach.FINALE, Edition.V2),
+    /** A kill that also clears the machine's memory, and so the node's seal. */
+    REBOOT(Reach.ANY, Edition.V2),
+    /** A minority stays dead while the processes of the rest restart. No operator helps. */
+    RESTART_BESIDE_THE_DEAD(Reach.SCRIPTED, Edition.V2),
+    /** All lose power, and a minority come back empty, on slow disks. */
+    COLD_START_WITH_LAGGARDS(Reach.SCRIPTED, Edition.V2),
+    /** The leader dies, and leaves a majority only with a voter that is still catching up. */
+    LEADER_LOST_DURING_CATCH_UP(Reach.SCRIPTED, Edition.V2),
+    /** As AMNESIA, but the forgetful nodes return to a machine that they had left, where a seal matches the old disk. */
+    EXPIRED_SEAL(Reach.SCRIPTED, Edition.V2);
 
     /** Which nodes a fault may strike. */
     enum Reach {

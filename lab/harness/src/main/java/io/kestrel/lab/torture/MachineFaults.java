@@ -24,6 +24,12 @@ record MachineFaults(HistoryWriter history, Dice dice) {
         return new Strike(victims, "", onAllAtOnce(victims, Machine::kill), () -> start(victims));
     }
 
+    Strike reboot(List<Machine> victims) {
+        Strike killed = kill(victims);
+        victims.forEach(victim -> victim.node().loseSeal());
+        return killed;
+    }
+
     Strike stopPolitely(List<Machine> victims) {
         return new Strike(victims, "", onAllAtOnce(victims, Machine::stopPolitely), () -> start(victims));
     }

@@ -1,5 +1,7 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.lab.check.Fact;
+import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
@@ -31,6 +33,8 @@ final class Nemesis {
     private final Operator operator;
     private final Expectations expect;
     private final Victims choice;
+    private final RejoinEpisodes rejoin;
+    private final Edition edition;
     private boolean healed = true;
     private int hits;
     private int misses;
@@ -40,6 +44,7 @@ final class Nemesis {
             Workload workload,
             HistoryWriter history,
             Set<Fault> faults,
+            Edition edition,
             RoundDice streams,
             Consumer<String> narrator) {
         this.rig = rig;
@@ -54,6 +59,8 @@ final class Nemesis {
         damage = new Damage(history, dice);
         operator = new Operator(workload, streams.operator());
         expect = new Expectations(rig, workload, history, streams.expectations());
+        rejoin = new RejoinEpisodes(rig, choice, machines, network, expect, dice);
+        this.edition = edition;
     }
 
     /** Returns whether the cluster is whole again at the end. It stops early if the cluster does not heal. */
@@ -69,6 +76,10 @@ final class Nemesis {
                 case AMNESIA -> playAmnesia(episode);
                 case VOUCHED_RESTART -> playVouchedRestart(episode);
                 case MEMBERSHIP_CHANGE -> playMembershipChange(episode);
+                case RESTART_BESIDE_THE_DEAD -> rejoin.restartBesideTheDead(episode);
+                case COLD_START_WITH_LAGGARDS -> rejoin.coldStartWithLaggards(episode);
+                case LEADER_LOST_DURING_CATCH_UP -> rejoin.leaderLostDuringCatchUp(episode);
+                case EXPIRED_SEAL -> rejoin.expiredSeal(episode);
                 default -> play(fault, episode);
             }
             healed = false;
@@ -153,18 +164,30 @@ final class Nemesis {
 
     private void play(Fault first, Episode episode) {
         episode.add(first, strike(first));
+        long struckAt = history.now();
         for (int more = schedule.furtherFaults(); more > 0; more--) {
             Patience.pause(schedule.restBeforeFurtherFault());
             Fault next = schedule.furtherFault();
             boolean anyRunning = rig.machines().stream().anyMatch(Machine::isRunning);
-            if (anyRunning && next != first && !clash(first, next)) episode.add(next, strike(next));
+            if (!anyRunning || next == first || clash(first, next)) continue;
+            noteIfMajorityWasHealthy(episode, struckAt);
+            episode.add(next, strike(next));
+            struckAt = history.now();
         }
         if (!rig.replicas().isEmpty()) strikeReplicas(episode);
         episode.hold(schedule.lengthOfEpisode());
-        List<Machine> unharmed = rig.allBut(episode.victims());
-        if (healed && rig.machines().size() - unharmed.size() <= rig.minority())
-            expect.majorityCarriesOn(unharmed, episode.toString());
+        if (hasHealthyMajority(episode)) expect.majorityCarriesOn(rig.allBut(episode.victims()), episode.toString());
+        noteIfMajorityWasHealthy(episode, struckAt);
         episode.healAll(dice);
+    }
+
+    private boolean hasHealthyMajority(Episode episode) {
+        return healed && rig.machines().size() - rig.allBut(episode.victims()).size() <= rig.minority();
+    }
+
+    private void noteIfMajorityWasHealthy(Episode episode, long since) {
+        if (edition.includes(Edition.V2) && hasHealthyMajority(episode))
+            history.record(new Fact.HealthyMajority(since, history.now(), episode.toString()));
     }
 
     /** On top of whatever the voters suffer, never in its place. */
@@ -262,6 +285,7 @@ final class Nemesis {
     private Strike strike(Fault fault, List<Machine> victims) {
         return switch (fault) {
             case KILL -> machines.kill(victims);
+            case REBOOT -> machines.reboot(victims);
             case POLITE_STOP -> machines.stopPolitely(victims);
             case FREEZE -> machines.freeze(victims);
             case PARTITION -> network.partition(victims);
@@ -283,7 +307,7 @@ final class Nemesis {
             case FAILED_SYNC -> machines.failSync(victims);
             case CLOCK_JUMP -> machines.jumpClock(victims);
             case LEADER_TRANSFER -> transferLeadership(victims);
-            case AMNESIA,
+            case RESTART_BESIDE_THE_DEAD, COLD_START_WITH_LAGGARDS, LEADER_LOST_DURING_CATCH_UP, EXPIRED_SEAL, AMNESIA,
                     MEMBERSHIP_CHANGE,
                     WIPED_MAJORITY,
                     SWAPPED_SEGMENT,

@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.JvmFlags;
@@ -31,10 +32,12 @@ final class Rig implements AutoCloseable {
     private final HistoryWriter history;
     private final LocalCluster cluster;
     private final int voters;
+    private final boolean keepsSeals;
 
     Rig(TortureOptions options, HistoryWriter history) {
         this.history = history;
         voters = options.nodes();
+        keepsSeals = options.edition().includes(Edition.V2);
         ClusterOptions shape = ClusterOptions.in(options.folder().resolve("cluster"))
                 .nodes(voters)
                 .replicas(options.replicas())
@@ -44,7 +47,7 @@ final class Rig implements AutoCloseable {
                         .withMainClass(options.nodeMain())
                         .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)));
         cluster = LocalCluster.start(options.isLight() ? shape.light() : shape);
-        cluster.voters().forEach(node -> machines.add(new Machine(node, history)));
+        cluster.voters().forEach(node -> machines.add(new Machine(node, history).keepingSeals(keepsSeals)));
         replicas = cluster.replicas().stream()
                 .map(node -> new Machine(node, history))
                 .toList();
@@ -93,7 +96,7 @@ final class Rig implements AutoCloseable {
 
     /** A running node on an empty disk, which is no member yet. */
     Machine addMachine() {
-        var machine = new Machine(cluster.addNode(), history);
+        var machine = new Machine(cluster.addNode(), history).keepingSeals(keepsSeals);
         machines.add(machine);
         // All the founders may be replaced in time, and a wiped read replica must know some member.
         String address = machine.node().spec().advertisedPeer();

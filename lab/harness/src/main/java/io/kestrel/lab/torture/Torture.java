@@ -105,7 +105,7 @@ public final class Torture {
                 progress.accept("%7.1f s  %s".formatted(history.now() / 1e6, text));
                 timeline.printf("%s %7.1f s  %s%n", Instant.now(), history.now() / 1e6, text);
             };
-            var nemesis = new Nemesis(rig, workload, history, round.faults(), dice, narrator);
+            var nemesis = new Nemesis(rig, workload, history, round.faults(), round.edition(), dice, narrator);
             begin(round, workload, history, true);
             boolean whole = nemesis.rage(round.length())
                     && nemesis.swapASegment(dice.swappedSegment())

@@ -209,6 +209,10 @@ class CheckerTest {
                     s.commit(refused);
                     s.request(refused, new Answer.Refused(""));
                 }),
+                new Lie(
+                        Promise.HEALTHY_MAJORITY_SERVES,
+                        "a long pause beside a healthy majority",
+                        s -> s.add(new Fact.HealthyMajority(0, s.now() + 2_000_001, "a kill"))),
                 new Lie(Promise.NO_COMMIT_WITHOUT_MAJORITY, "a commit in an outage", s -> {
                     s.add(new Fact.NoMajority(s.now(), Long.MAX_VALUE));
                     commit(s, s.member("k", 1));

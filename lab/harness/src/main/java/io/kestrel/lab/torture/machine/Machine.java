@@ -1,5 +1,8 @@
 package io.kestrel.lab.torture.machine;
 
+import io.kestrel.consensus.seal.SealDirectory;
+import java.util.HashMap;
+import java.util.Map;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
@@ -31,6 +34,8 @@ public final class Machine {
     private final Path oldDisk;
     private Controls controls = Controls.SOUND;
     private long stoppedSince = RUNNING;
+    private boolean keepsSeals = true;
+    private final Map<Path, Path> sealsLeftBehind = new HashMap<>();
     private boolean mayStopByItself;
     private Instant endedAt = Instant.MAX;
     private int crashes;
@@ -67,12 +72,19 @@ public final class Machine {
         return node.isAlive() && !node.isPaused();
     }
 
+    /** Every start is then like one after a reboot, as all were before there were seals. */
+    public Machine keepingSeals(boolean keeps) {
+        keepsSeals = keeps;
+        return this;
+    }
+
     public void start() {
         noticeCrash();
         if (node.isAlive()) return;
         history.record(new Fact.Started(id(), history.now()));
         // A node may fairly decline to start while it cannot write, and a failing sync has yet to strike it.
         mayStopByItself = has(Ailment.FULL) || has(Ailment.FAILING_SYNC);
+        if (!keepsSeals) node.loseSeal();
         node.start();
         endedAt = Instant.MAX;
         noteRunning();
@@ -103,6 +115,7 @@ public final class Machine {
     /** Kills the node and drops what it had not synced. Returns how many changes that was. */
     public int cutPower(PowerCut.Survivors survivors, RandomGenerator random) {
         kill();
+        node.loseSeal();
         try {
             Instant since = endedAt.minus(UNSYNCED_INDEX_WRITES);
             // Not counted, so that a cut which found nothing else still counts as a miss.
@@ -122,11 +135,7 @@ public final class Machine {
     /** Leaves the node with an empty disk, and keeps the full one as evidence. */
     public void setDiskAside() {
         kill();
-        try {
-            Files.move(node.dataDir(), folder.resolve("last-disk"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        move(node.dataDir(), folder.resolve("last-disk"));
         wipe();
     }
 
@@ -140,6 +149,23 @@ public final class Machine {
     /** Its stopping by itself is no crash from now on. */
     public void expectToStop() {
         mayStopByItself = true;
+    }
+
+    /** Its disk and its seal stay as they are, out of its sight, until it {@linkplain #moveBack moves back}. */
+    public void moveToAnEmptyMachine() {
+        kill();
+        for (Path seal : SealDirectory.usual().sealsOf(node.dataDir()))
+            sealsLeftBehind.put(seal, move(seal, seal.resolveSibling(seal.getFileName() + ".left")));
+        move(node.dataDir(), folder.resolve("left-disk"));
+        wipe();
+    }
+
+    public void moveBack() {
+        wipe();
+        node.loseSeal();
+        move(folder.resolve("left-disk"), node.dataDir());
+        sealsLeftBehind.forEach((seal, left) -> move(left, seal));
+        sealsLeftBehind.clear();
     }
 
     public boolean hasOldDisk() {
@@ -230,6 +256,14 @@ public final class Machine {
     private void noteRunning() {
         if (stoppedSince != RUNNING) history.record(new Fact.Stopped(id(), stoppedSince, history.now()));
         stoppedSince = RUNNING;
+    }
+
+    private static Path move(Path from, Path to) {
+        try {
+            return Files.move(from, to);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Path folderOf(NodeSpec spec) {
