@@ -22,6 +22,7 @@ x-settings: &settings
   KESTREL_HTTP: 0.0.0.0:50052
   KESTREL_PEER: 0.0.0.0:50053
   KESTREL_INSECURE: "true"
+  # A container's /dev/shm ends with it, so here each restart counts as a reboot. See "The seal" in docs/membership.md.
 
 services:
   n1:

@@ -67,6 +67,8 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [consensus-library](consensus-library.md): four libraries tried, and why SOFAJRaft
 - [histories](histories.md): accepting a loss, noticing forks, and ignoring other clusters
 - [rejoin-rules](rejoin-rules.md): coming back safely with an old or empty disk
+- [seal-and-floor](seal-and-floor.md): restarts and laggards that stop nothing
+- [versions](versions.md): agreeing on a protocol and a format
 - [failover](failover.md): changing leader quickly, and only when needed
 - [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits
 - [read-replicas](read-replicas.md): a tree that arranges itself
@@ -96,6 +98,7 @@ Nothing here is part of the build.
 
 - [spikes](paths/spikes/README.md): the throwaway programs that chose the design
 - [rejoin-extended](paths/rejoin-extended/README.md): a model of the rejoin rules
+- [rejoin-seal](paths/rejoin-seal/README.md): that model with the seal and the floor
 - [index-levelled-compaction](paths/index-levelled-compaction/README.md): the compaction that lost
 - [io-uring-client](paths/io-uring-client/client.patch): the client on io_uring, which saved nothing
 - [prepared-files](paths/prepared-files): a probe of what a sync costs

@@ -90,3 +90,9 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Of five voters, a leader that reached only two, one with a full disk, stayed for good beside three healthy ones. Followers now say whether they reach a fit majority. Found by the simulation. `HealthyMajorityTest.whateverAilsTwoOfFive`
 - Pre-votes counted on a voter whose disk had stalled under two seconds before, and each election that failed doubled the wait: 3.6 s without a leader. Found by the simulation. The same test
 - Two voters stood at once when the old leader was alive and answered before the better of them. Found by the simulation. The same test
+- Of three voters one was dead and another's process restarted: nothing committed until an operator vouched. `SealTest`, `RejoinTest.bothSurvivorsRestartUnderLoadBesideADeadVoter`
+- After a cold start with one empty disk, or a reboot while another voter refilled, nothing committed until the laggard had the whole log, and status said that all was well. `LaggardTest`
+- The leader of three died while a voter was catching up, and nothing committed until it returned. `LaggardTest.theLeaderDiesAndTheLaggardGoesOnCatchingUp`
+- Status advised `vouch` beside a wiped voter, where it could not help. `RejoinTest.aForgetfulNodeAndAStaleOneElectNobody`
+- Two builds with different messages both declared protocol 1, and a rolling upgrade between them stopped commits. `VersionsTest`, `RollingUpgradeTest`
+- A mangled message gave a voter a floor that no log reaches, and it never voted again. Found before release. `MessageFuzzTest`

@@ -1,0 +1,88 @@
+package io.kestrel.consensus.seal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+@SuppressWarnings("NullAway.Init")
+class SealerTest {
+    private final Identity identity =
+            new Identity("test", "n1", Identity.Stage.FOUNDER, UUID.randomUUID(), Map.of(), false);
+
+    @TempDir
+    Path folder;
+
+    private SegmentLog log;
+    private Sealer sealer;
+
+    @BeforeEach
+    void confirmAProcessAtEntryOne() {
+        log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny());
+        sealer = new Sealer(SealDirectory.usual(), folder);
+        assertThat(restart(Vote.NONE)).isNull();
+        append(1);
+        sealer.onConfirmed();
+    }
+
+    @AfterEach
+    void close() {
+        sealer.close();
+        log.close();
+        SealDirectory.usual().removeSealsOf(folder);
+    }
+
+    @Test
+    void itsPointMovesOnlyOnceAProcessIsConfirmed() {
+        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
+        append(2);
+        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
+
+        sealer.onConfirmed();
+        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(2, 1));
+    }
+
+    @Test
+    void whatASealedProcessPromisesBeforeItIsConfirmedIsSealedToo() {
+        restart(Vote.NONE);
+        append(2);
+        log.truncateAfter(1);
+
+        assertThat(restart(Vote.NONE)).isNull();
+        assertThat(sealer.forgotten()).contains("entry 2");
+    }
+
+    @Test
+    void aForgottenFloorIsNoticed() {
+        sealer.onVoteStored(new Vote(0, "", new LogPoint(5, 1)));
+
+        assertThat(restart(Vote.NONE)).isNull();
+    }
+
+    private @Nullable LogPoint restart(Vote onDisk) {
+        sealer.close();
+        sealer = new Sealer(SealDirectory.usual(), folder);
+        return sealer.start(identity, onDisk, log);
+    }
+
+    private void append(long index) {
+        log.append(List.of(new LogEntry(index, 1, LogEntry.Kind.NO_OP, new byte[1])));
+        sealer.onLogEndsAt(new LogPoint(index, 1));
+    }
+}
