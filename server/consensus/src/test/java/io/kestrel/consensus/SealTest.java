@@ -124,14 +124,14 @@ class SealTest {
         }
     }
 
-    @Test
-    void aSealExpiresWhenItsNodeRunsOnAnotherMachine() {
+    @ParameterizedTest(name = "known from a checkpoint: {0}")
+    @ValueSource(booleans = {true, false})
+    void aSealExpiresWhenItsNodeRunsOnAnotherMachine(boolean checkpointed) throws IOException {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             TestNode leader = cluster.leader();
             TestNode moved = cluster.others(leader).getFirst();
             TestNode stale = cluster.others(leader).getLast();
             onAnotherMachine(cluster, moved, directory, _ -> {
-                // What it knows of the move must outlast its process, and its checkpoint.
                 cluster.commit("a");
                 cluster.assertAllHold("a");
                 stale.stop();
@@ -140,6 +140,10 @@ class SealTest {
             });
 
             awaitStanding(cluster, moved.start(), "sealed");
+            if (!checkpointed) {
+                for (String file : List.of("checkpoint-a", "checkpoint-b"))
+                    Files.deleteIfExists(stale.directory.resolve(file));
+            }
             stale.start();
 
             assertNoneIsElected(cluster, List.of(moved, stale));

@@ -13,7 +13,12 @@ record PauseCheck(Survey survey, Verdict verdict) {
             from = until;
         }
         if (longest <= LIMIT_MICROS) verdict.require(Promise.HEALTHY_MAJORITY_SERVES, true, () -> "");
-        verdict.tally("healthy majority, longest pause " + (longest <= LIMIT_MICROS / 2 ? "up to 1 s" : longest <= LIMIT_MICROS ? "1 to 2 s" : "over 2 s"), 1);
+        verdict.tally(
+                "healthy majority, longest pause "
+                        + (longest <= LIMIT_MICROS / 2
+                                ? "up to 1 s"
+                                : longest <= LIMIT_MICROS ? "1 to 2 s" : "over 2 s"),
+                1);
     }
 
     /** A voter that gets no core is not healthy, so that time is taken off. The tally still shows the pause. */

@@ -1,10 +1,10 @@
 package io.kestrel.lab.torture;
 
 import io.kestrel.lab.check.Fact;
-import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Forgery;
@@ -307,7 +307,11 @@ final class Nemesis {
             case FAILED_SYNC -> machines.failSync(victims);
             case CLOCK_JUMP -> machines.jumpClock(victims);
             case LEADER_TRANSFER -> transferLeadership(victims);
-            case RESTART_BESIDE_THE_DEAD, COLD_START_WITH_LAGGARDS, LEADER_LOST_DURING_CATCH_UP, EXPIRED_SEAL, AMNESIA,
+            case RESTART_BESIDE_THE_DEAD,
+                    COLD_START_WITH_LAGGARDS,
+                    LEADER_LOST_DURING_CATCH_UP,
+                    EXPIRED_SEAL,
+                    AMNESIA,
                     MEMBERSHIP_CHANGE,
                     WIPED_MAJORITY,
                     SWAPPED_SEGMENT,

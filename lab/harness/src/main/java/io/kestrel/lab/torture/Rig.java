@@ -1,6 +1,5 @@
 package io.kestrel.lab.torture;
 
-import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.JvmFlags;
@@ -8,6 +7,7 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.net.FaultyNetwork;
+import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Keyring;
 import io.kestrel.lab.torture.load.Target;
 import io.kestrel.lab.torture.machine.Controls.Ailment;

@@ -117,7 +117,9 @@ class SealAndFloorTest {
 
         a.onFlushed(first, THREE);
 
-        assertThat(a.floorToAsk(TERM, THREE, 0)).as("before a laggard could have answered").isNull();
+        assertThat(a.floorToAsk(TERM, THREE, 0))
+                .as("before a laggard could have answered")
+                .isNull();
         assertThat(a.floorToAsk(TERM, THREE, LATER)).isEqualTo(new Campaign.FloorRequest(first, List.of("c")));
         assertThat(a.onFloor("c", new Incarnation(99, LOST_DATA), first, THREE))
                 .as("from a process that is not on the roster")

@@ -1,11 +1,9 @@
 package io.kestrel.lab.torture.machine;
 
-import io.kestrel.consensus.seal.SealDirectory;
-import java.util.HashMap;
-import java.util.Map;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.disks.NativePowerCut;
 import io.kestrel.disks.PowerCut;
 import io.kestrel.lab.check.Fact;
@@ -19,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
