@@ -150,8 +150,11 @@ class SickDiskTest {
             disk.losePower();
             assertThat(Arrays.toString(file.read().orElseThrow())).isIn("[1]", "[2, 2]");
         }
-        assertThatThrownBy(() -> new CheckedFile(directory.resolve("vote"), 2).read())
-                .isInstanceOf(StartupException.class);
+        var later = new CheckedFile(directory.resolve("vote"), 2);
+        assertThat(later.read().orElseThrow()).isEqualTo(file.read().orElseThrow());
+        assertThat(later.mend()).as("an earlier release's file is not damaged").isEmpty();
+        later.write(new byte[] {3});
+        assertThatThrownBy(file::read).isInstanceOf(StartupException.class);
         disk.tamper(directory.resolve("vote"), bytes -> Arrays.copyOf(bytes, bytes.length - 1));
         assertThatThrownBy(file::read).isInstanceOf(DamagedFileException.class);
     }
