@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,7 +63,6 @@ class ShortcutTest {
         var offers = new AtomicInteger();
         read(delivery -> offers.incrementAndGet() % 3 != 0 && send(delivery));
 
-        // Some appends match nothing, some are small enough for the hub, and some are too large for it.
         while (offers.get() < 100) {
             commit(List.of(0, 1, 1, 1, 3, 40).get(random.nextInt(6)));
             LockSupport.parkNanos(random.nextInt(6_000_000));
@@ -117,6 +117,79 @@ class ShortcutTest {
                 .as("it may have sent that delivery, so none may follow")
                 .hasSize(sentBefore.get());
         assertThat(node.fatal).isEmpty();
+    }
+
+    @Test
+    void aWaitingSubscriptionReadsNothingForEventsThatItDoesNotMatch() {
+        var wide = new Query(IntStream.range(0, 1000)
+                .mapToObj(i -> new Query.Item(List.of(), List.of("other", "doc:" + i)))
+                .toList());
+        var pagesRead = new AtomicInteger();
+        Subscription.PageGate gate = page -> {
+            pagesRead.incrementAndGet();
+            return page.get();
+        };
+        try (Subscription idle = node.store().subscribe(wide, Position.START, ScriptedNode.caller()).join()) {
+            idle.next(gate);
+            pagesRead.set(0);
+            for (int i = 0; i < 20; i++) commit(1);
+            Position head = node.read(Selection.count(Query.ALL)).head();
+
+            while (head.isAfter(idle.next(gate).through())) assertThat(node.fatal).isEmpty();
+            assertThat(pagesRead).hasValue(0);
+
+            node.commit(Append.of(Event.of("Seen", "doc:999", "other")));
+            List<StoredEvent> events = List.of();
+            while (events.isEmpty()) events = idle.next(gate).events();
+            assertThat(events).singleElement().extracting(StoredEvent::position).isEqualTo(Position.of(head.value() + 1));
+        }
+    }
+
+    @Test
+    void manySubscribersComingAndGoingEachGetExactlyTheirMatches() {
+        List<String> tags = IntStream.range(0, 40).mapToObj(i -> "tag" + i).toList();
+        // With these, an event that has all the tags is too much for the hub, which leaves it to the readers.
+        Stream<Query> pairs = tags.stream().map(tag -> Query.tagged(tag, "tag1"));
+        Stream<Query> others = Stream.of(
+                Query.ALL,
+                Query.ofTypes("A"),
+                Query.typeAndTags("B", "tag0"),
+                Query.typeAndTags("A", "tag2", "tag0").or(Query.tagged("tag0")).or(Query.ofTypes("A", "C")),
+                Query.tagged("tag3", "tag2", "tag1").or(Query.tagged("tag1", "tag2", "tag3")));
+        List<Query> queries = Stream.concat(pairs, others).toList();
+        var end = new CompletableFuture<Position>();
+        List<CompletableFuture<List<StoredEvent>>> readers = queries.stream()
+                .map(query -> CompletableFuture.supplyAsync(() -> follow(query, end), Thread::startVirtualThread))
+                .toList();
+
+        for (int i = 0; i < 300; i++) {
+            List<String> some = i % 50 == 0 ? tags : tags.subList(0, 5).stream().filter(_ -> random.nextBoolean()).toList();
+            node.commit(Append.of(Event.of("ABC".substring(i % 3, i % 3 + 1), some.toArray(String[]::new))));
+            LockSupport.parkNanos(random.nextInt(3_000_000));
+        }
+        end.complete(node.read(Selection.count(Query.ALL)).head());
+
+        for (int i = 0; i < queries.size(); i++)
+            assertThat(readers.get(i).join())
+                    .as("%s", queries.get(i))
+                    .isEqualTo(List.copyOf(node.read(Selection.events(queries.get(i))).first().events()));
+    }
+
+    /** Subscribes anew after every other delivery of its own reader. */
+    private List<StoredEvent> follow(Query query, CompletableFuture<Position> end) {
+        List<StoredEvent> events = new CopyOnWriteArrayList<>();
+        Position through = Position.START;
+        while (end.getNow(Position.END).isAfter(through)) {
+            try (Subscription one = node.store().subscribe(query, through, ScriptedNode.caller()).join()) {
+                one.offerTo(delivery -> delivery.through().value() % 7 != 0 && events.addAll(delivery.events()));
+                for (int i = 0; i < 2; i++) {
+                    Delivery delivery = one.next();
+                    events.addAll(delivery.events());
+                    through = delivery.through();
+                }
+            }
+        }
+        return events;
     }
 
     private CompletableFuture<Void> read(Predicate<Delivery> shortcut) {

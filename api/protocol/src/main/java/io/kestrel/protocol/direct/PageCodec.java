@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
+import io.kestrel.model.Delivery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.BiConsumer;
@@ -21,7 +22,22 @@ public final class PageCodec {
         EventPage read(byte[] message) throws IOException;
     }
 
+    private static final ThreadLocal<ProtoWriter> LENT = ThreadLocal.withInitial(() -> new ProtoWriter(0));
+
     private PageCodec() {}
+
+    public static int expectedBytes(Delivery delivery) {
+        return EventCodec.expectedBytes(delivery.events());
+    }
+
+    /** A message of {@link #SUBSCRIBE}, in an array that this thread's next call overwrites. */
+    public static Encoded lend(Delivery delivery) {
+        ProtoWriter out = LENT.get();
+        out.cutTo(0);
+        EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, delivery.events());
+        out.number(Wire.Delivery.THROUGH_FIELD_NUMBER, delivery.through().value());
+        return out.finish();
+    }
 
     private static void writeDelivery(ProtoWriter out, EventPage page) {
         EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, page.matches().events());

@@ -53,6 +53,8 @@ public final class Call {
 
     /** A virtual thread, and the little that is encoded but not yet sent. */
     private static final int STREAM_BYTES = 16 << 10;
+    /** The node keeps each tag and type of a subscription in a table. */
+    private static final int SUBSCRIBED_NAME_BYTES = 128;
 
     private final AdmissionControl admission;
     private final MemoryAccount.Share streams;
@@ -271,14 +273,15 @@ public final class Call {
 
     /** Runs {@code onOpen} once the node has reached {@code after}, then delivers until it throws. */
     public void subscribe(Query query, Position after, Runnable onOpen, Consumer<Delivery> sink) {
-        subscribe(query, after, onOpen, sink, false);
+        subscribe(query, after, onOpen, sink, null);
     }
 
-    /** @param sinkNeverBlocks so one of the node's threads may call it too, though never two threads at once */
+    /** @param liveSink never blocks, so the node's own thread may give it new events. The two are never called at once. */
     public void subscribe(
-            Query query, Position after, Runnable onOpen, Consumer<Delivery> sink, boolean sinkNeverBlocks) {
+            Query query, Position after, Runnable onOpen, Consumer<Delivery> sink, @Nullable Consumer<Delivery> liveSink) {
         Limits.validate(query);
-        Charge open = chargeAsStream();
+        long names = query.items().stream().mapToLong(item -> item.tags().size() + item.types().size()).sum();
+        Charge open = chargeAsStream(names * SUBSCRIBED_NAME_BYTES);
         try (Subscription subscription =
                         admission.store().subscribe(query, after, caller).join();
                 PagePool.Slot slot = openSlot()) {
@@ -286,7 +289,7 @@ public final class Call {
             dismiss();
             ended.thenRun(subscription::close);
             onOpen.run();
-            if (sinkNeverBlocks) subscription.offerTo(delivery -> offer(delivery, sink));
+            if (liveSink != null) subscription.offerTo(delivery -> offer(delivery, slot, liveSink));
             while (true) {
                 Delivery delivery = subscription.next(slot);
                 permit.require();
@@ -301,7 +304,7 @@ public final class Call {
 
     /** Runs {@code poll} at this interval until the call ends. A shutdown does not wait for it. */
     public void repeat(Duration interval, Runnable poll) {
-        Charge open = chargeAsStream();
+        Charge open = chargeAsStream(0);
         dismiss();
         try {
             while (true) {
@@ -324,9 +327,9 @@ public final class Call {
         requireOpen();
     }
 
-    private boolean offer(Delivery delivery, Consumer<Delivery> sink) {
+    private boolean offer(Delivery delivery, PagePool.Slot slot, Consumer<Delivery> sink) {
         requireOpen();
-        if (!writable.getAsBoolean()) return false;
+        if (!writable.getAsBoolean() || !slot.tryHold(delivery.events())) return false;
         sink.accept(delivery);
         return true;
     }
@@ -346,8 +349,8 @@ public final class Call {
     }
 
     /** Moves the request's charge to the share for what stays open. */
-    private Charge chargeAsStream() {
-        Charge open = streams.tryCharge(caller.charge().bytes() + STREAM_BYTES);
+    private Charge chargeAsStream(long moreBytes) {
+        Charge open = streams.tryCharge(caller.charge().bytes() + STREAM_BYTES + moreBytes);
         if (open == null) throw AdmissionControl.overloaded();
         caller.charge().resize(0);
         return open;
@@ -362,7 +365,7 @@ public final class Call {
             requireOpen();
             whileWaiting.run();
         };
-        return admission.pages().open(goOn, () -> {
+        return admission.pages().open(goOn, this::awaitWritable, () -> {
             cutOff = true;
             wake();
         });

@@ -1,12 +1,12 @@
 package io.kestrel.gateway.call;
 
-import static io.kestrel.model.Invariants.check;
-
 import io.kestrel.model.Matches;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.Subscription;
+import io.kestrel.model.StoredEvent;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -26,6 +26,9 @@ final class PagePool {
     /** The store ends a page at its size, with one event of up to a megabyte beyond that. */
     private static final int LARGEST_PAGE_BYTES = HeapLimits.PAGE_BYTES + (1250 << 10);
 
+    /** What a call pays for being a stream covers this much. */
+    private static final int UNCHARGED_BYTES = 8 << 10;
+
     static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -44,10 +47,11 @@ final class PagePool {
 
     /**
      * @param requireOpen throws once the call has ended
+     * @param awaitSent returns once the last page has left
      * @param cutOff makes the call stop sending and end
      */
-    Slot open(Runnable requireOpen, Runnable cutOff) {
-        var slot = new Slot(requireOpen, cutOff);
+    Slot open(Runnable requireOpen, Runnable awaitSent, Runnable cutOff) {
+        var slot = new Slot(requireOpen, awaitSent, cutOff);
         slots.add(slot);
         return slot;
     }
@@ -104,19 +108,22 @@ final class PagePool {
     /** One call's place in the pool, for one page at a time. */
     final class Slot implements Subscription.PageGate, AutoCloseable {
         private final Runnable requireOpen;
+        private final Runnable awaitSent;
         private final Runnable cutOff;
         private final Charge charge = group.newShare().open();
         private volatile long readAtNanos;
         private volatile boolean sending;
 
-        private Slot(Runnable requireOpen, Runnable cutOff) {
+        private Slot(Runnable requireOpen, Runnable awaitSent, Runnable cutOff) {
             this.requireOpen = requireOpen;
+            this.awaitSent = awaitSent;
             this.cutOff = cutOff;
         }
 
         @Override
         public Matches read(Supplier<Matches> page) {
-            check(charge.bytes() == 0, "the last page has not been sent");
+            awaitSent.run();
+            sent();
             while (!tryReserve(charge)) requireOpen.run();
             long heldBytes = 0;
             try {
@@ -133,6 +140,17 @@ final class PagePool {
         @Override
         public void requireOpen() {
             requireOpen.run();
+        }
+
+        /** Takes room for live events if there is some at once. What the slot held before must have left. */
+        boolean tryHold(List<StoredEvent> events) {
+            sent();
+            long bytes = AnswerSize.of(events);
+            if (bytes <= UNCHARGED_BYTES) return true;
+            if (firstInLine.isLocked() || !charge.tryGrow(AnswerSize.COPIES * bytes)) return false;
+            readAtNanos = System.nanoTime();
+            sending = true;
+            return true;
         }
 
         void sent() {

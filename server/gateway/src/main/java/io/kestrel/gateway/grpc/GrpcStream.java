@@ -8,7 +8,9 @@ import io.kestrel.protocol.direct.Encoded;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Error;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.function.Supplier;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ final class GrpcStream {
     final int id;
 
     private final Http2Connection connection;
-    private final Queue<Encoded> unsent = new ArrayDeque<>(2);
+    private final Deque<Encoded> unsent = new ArrayDeque<>(2);
     private final AtomicLong heldBytes = new AtomicLong();
     private @Nullable Listener listener;
     private @Nullable MessageReader reader;
@@ -114,6 +116,23 @@ final class GrpcStream {
         heldBytes.addAndGet(MESSAGE_BYTES + message.bytes().length);
         if (connection.channel.eventLoop().inEventLoop()) enqueue(message);
         else connection.channel.eventLoop().execute(() -> enqueue(message));
+    }
+
+    /**
+     * From any thread. The message is made on the event loop, in an array that is only lent. If the socket takes it at once,
+     * as it mostly does, nothing is allocated for it.
+     */
+    void sendBorrowed(int expectedBytes, Supplier<Encoded> encoder) {
+        heldBytes.addAndGet(MESSAGE_BYTES + expectedBytes);
+        onLoop(() -> {
+            Encoded lent = encoder.get();
+            heldBytes.addAndGet(lent.bytes().length - expectedBytes);
+            enqueue(lent);
+            if (!lent.equals(unsent.peekLast())) return;
+            unsent.removeLast();
+            unsent.add(new Encoded(Arrays.copyOf(lent.bytes(), lent.length()), lent.length()));
+            heldBytes.addAndGet(lent.length() - lent.bytes().length);
+        });
     }
 
     /** Ends the call once its messages have left. */

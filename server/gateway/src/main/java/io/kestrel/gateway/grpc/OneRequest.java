@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A call with one request, and one answer or a stream of them. It waits for its connection's turn like any other request. */
@@ -132,6 +133,12 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
             accept(toWire.apply(result));
             stream.close(GrpcServer.OK);
         }));
+    }
+
+    @Override
+    public void sendBorrowed(int expectedBytes, Supplier<Encoded> encoder) {
+        open();
+        stream.sendBorrowed(expectedBytes, encoder);
     }
 
     private void begin(Call started, byte[] bytes, boolean shed) {

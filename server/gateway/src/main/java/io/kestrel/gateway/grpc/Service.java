@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import io.kestrel.protocol.direct.Encoded;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the methods of one gRPC service. */
@@ -44,6 +46,9 @@ public final class Service {
 
         /** Ends the call with this outcome, when it comes. */
         <R> void when(CompletableFuture<R> outcome, Function<R, A> toWire);
+
+        /** See {@link GrpcStream#sendBorrowed}. */
+        void sendBorrowed(int expectedBytes, Supplier<Encoded> encoder);
     }
 
     public Service(

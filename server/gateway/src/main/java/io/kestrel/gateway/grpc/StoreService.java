@@ -104,8 +104,7 @@ final class StoreService {
         });
     }
 
-    private static void subscribe(Wire.SubscribeRequest request, Call call, Consumer<EventPage> out) {
-
+    private static void subscribe(Wire.SubscribeRequest request, Call call, Service.Out<EventPage> out) {
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Position after = FromWire.position("after", request.getAfter());
         call.subscribe(
@@ -117,6 +116,6 @@ final class StoreService {
                             last ? delivery.through() : piece.getLast().position();
                     out.accept(new EventPage(Matches.of(piece, false), through, ""));
                 }),
-                true);
+                live -> out.sendBorrowed(PageCodec.expectedBytes(live), () -> PageCodec.lend(live)));
     }
 }

@@ -23,8 +23,8 @@ public interface Subscription extends AutoCloseable {
     Delivery next(PageGate gate);
 
     /**
-     * While {@link #next} waits, the node may offer small deliveries to {@code shortcut} on a thread of its own, which spares
-     * waking the reader's. It must not block, and returns whether it has sent the delivery. What it throws, {@code next} throws.
+     * While {@link #next} waits, the node may offer new events to {@code shortcut} on a thread of its own, which spares
+     * waking the reader's. They are a view of whole batches, and not to be kept. It must not block, and returns whether it has sent the delivery. What it throws, {@code next} throws.
      */
     default void offerTo(Predicate<Delivery> shortcut) {}
 

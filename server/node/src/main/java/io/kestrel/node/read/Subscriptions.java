@@ -1,11 +1,14 @@
 package io.kestrel.node.read;
 
 import io.kestrel.index.api.IndexView;
-import io.kestrel.model.Matches;
-import io.kestrel.model.PackedEvents;
+import io.kestrel.log.LogSlice;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.model.Delivery;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.Subscription;
+import io.kestrel.node.read.QueryTrie.Vertex;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Readiness;
@@ -13,21 +16,28 @@ import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Loop;
 import java.time.Duration;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wakes the subscriptions that have something to read, or delivers it if it is little. A subscription is only a position in the index, so history and
- * live events are the same read and there is no seam between them. Those that wait cost one probe of the index each
- * round, not a scan.
+ * The hub of the subscriptions that have caught up. In each round it goes once through the new batches, finds who they
+ * match, and hands each its slice of them. Whatever it cannot do at once it leaves to the subscription's own reader,
+ * which carries on from the index at the same position. So there is no seam, and a slow subscriber slows only itself.
  */
 public final class Subscriptions implements AutoCloseable {
-    private static final int MOST_EVENTS_OFFERED = 24;
-
-    /** After this much of a round the readers are woken instead, so that the work spreads over more cores. */
-    private static final long DELIVERING_NANOS = 2_000_000;
+    /** A slice is encoded on an event loop, and as one message. */
+    private static final int MOST_SLICE_BYTES = Math.min(HeapLimits.PAGE_BYTES, 768 << 10);
+    /** For a reader that the hub has passed while it was sending. One that is further back reads another page. */
+    private static final int MOST_EVENTS_GONE_BACK = 4096;
 
     private final Readiness readiness;
     private final AppliedLog applied;
@@ -35,8 +45,16 @@ public final class Subscriptions implements AutoCloseable {
     private final FairPool pool;
     private final Failures failures;
     private final long paceNanos;
-    private final Set<LiveSubscription> open = ConcurrentHashMap.newKeySet();
+    private final Map<Subscription, Subscriber> open = new ConcurrentHashMap<>();
+    private final Queue<Subscriber> closed = new ConcurrentLinkedQueue<>();
     private final Loop loop;
+
+    // Guarded by this.
+    private final QueryTrie<Subscriber> trie = new QueryTrie<>();
+    private int waiting;
+    private long rounds;
+    private long lastRoundThrough;
+    private long nextRoundAfter;
 
     /** @param pace the least time between rounds. Under load it gathers events, so each delivery is worth its cost. */
     public Subscriptions(
@@ -62,8 +80,9 @@ public final class Subscriptions implements AutoCloseable {
     }
 
     public Subscription open(Query query, Position after) {
-        LiveSubscription subscription = new LiveSubscription(this, query, after.value());
-        open.add(subscription);
+        var subscriber = new Subscriber(query, after.value());
+        var subscription = new LiveSubscription(this, subscriber);
+        open.put(subscription, subscriber);
         return subscription;
     }
 
@@ -75,37 +94,133 @@ public final class Subscriptions implements AutoCloseable {
         return new LogSnapshot(readiness.require(), applied, pool, failures);
     }
 
-    /** All matches after {@code after}, or null unless they are few and in memory. */
-    @Nullable
-    Matches recentMatches(IndexView view, Query query, long after, int mostBytes) {
-        if (!readiness.isReady() || after < view.memoryStart() || applied.recentBatchAt(after + 1) == null) return null;
-        long[] positions = view.find(query, after, view.head(), false, MOST_EVENTS_OFFERED + 1);
-        if (positions.length > MOST_EVENTS_OFFERED) return null;
-        Matches page = new PageReader(view, applied, mostBytes).page(positions, false);
-        return page.truncated() || ((PackedEvents) page.events()).sizeBytes() > mostBytes ? null : page;
+    /** Makes the calling thread the subscriber's waiter, unless it is too far behind. */
+    boolean enter(Subscriber subscriber) {
+        // An item at a time, so that a huge query does not hold up a round.
+        while (subscriber.itemsInTrie < subscriber.items().size()) {
+            synchronized (this) {
+                if (subscriber.closed) return false;
+                subscriber.ends.addAll(trie.add(subscriber.items().get(subscriber.itemsInTrie++), subscriber));
+            }
+        }
+        long after = subscriber.through;
+        synchronized (this) {
+            if (waiting == 0) nextRoundAfter = after;
+            if (after < nextRoundAfter) {
+                if (lastRoundThrough - after > MOST_EVENTS_GONE_BACK || applied.recentBatchAt(after + 1) == null)
+                    return false;
+                nextRoundAfter = after;
+            }
+            waiting++;
+            subscriber.enteredAfterRound = rounds;
+            subscriber.waiter = Thread.currentThread();
+        }
+        if (after < indexed.head()) loop.signal();
+        return true;
     }
 
-    void onWaiting() {
+    /** Returns whether it was still waiting. Either way it is its reader's again. */
+    synchronized boolean leave(Subscriber subscriber) {
+        if (subscriber.waiter == null) return false;
+        subscriber.through = deliveredThrough(subscriber);
+        subscriber.waiter = null;
+        waiting--;
+        return true;
+    }
+
+    /** Does not wait for a round, since an event loop may call it. */
+    void onClosed(Subscription subscription) {
+        if (open.remove(subscription) instanceof Subscriber subscriber) closed.add(subscriber);
         loop.signal();
     }
 
-    void onClosed(LiveSubscription subscription) {
-        open.remove(subscription);
+    private synchronized long round() {
+        while (closed.poll() instanceof Subscriber gone) gone.ends.forEach(end -> trie.remove(end, gone));
+        if (waiting == 0 || !(indexed.current() instanceof IndexView view) || view.head() <= nextRoundAfter)
+            return Loop.UNTIL_SIGNALLED;
+
+        long head = view.head();
+        List<Batch> batches = readiness.isReady() ? recentBatches(nextRoundAfter, head) : null;
+        if (batches == null) open.values().forEach(this::wake);
+        else deliver(batches, head);
+        rounds++;
+        lastRoundThrough = head;
+        nextRoundAfter = head;
+        return Math.max(1, paceNanos);
     }
 
-    private long round() {
-        IndexView view = indexed.current();
-        if (view == null) return Loop.UNTIL_SIGNALLED;
-        boolean probed = false;
-        long busyAtNanos = System.nanoTime() + DELIVERING_NANOS;
-        for (LiveSubscription subscription : open)
-            probed |= subscription.probe(view, System.nanoTime() - busyAtNanos < 0);
-        return probed ? Math.max(1, paceNanos) : Loop.UNTIL_SIGNALLED;
+    /** Null if some are no longer in memory. */
+    private @Nullable List<Batch> recentBatches(long after, long through) {
+        List<Batch> batches = new ArrayList<>();
+        for (long next = after + 1; next <= through; next = batches.getLast().lastPosition() + 1) {
+            if (!(applied.recentBatchAt(next) instanceof Batch batch)) return null;
+            batches.add(batch);
+        }
+        return batches;
+    }
+
+    private void deliver(List<Batch> batches, long head) {
+        List<Vertex<Subscriber>> ends = trie.match(batches);
+        if (trie.gaveUp())
+            open.values().stream().filter(Subscriber::hasItemWithSeveralTags).forEach(this::wake);
+
+        List<Subscriber> matched = new ArrayList<>();
+        for (Vertex<Subscriber> end : ends) {
+            for (Subscriber subscriber : end.owners()) {
+                if (subscriber.waiter == null) continue;
+                if (subscriber.reached.isEmpty()) matched.add(subscriber);
+                subscriber.reached.add(end);
+            }
+        }
+        for (Subscriber subscriber : matched) {
+            if (!tookShortcut(subscriber, batches, head)) wake(subscriber);
+            subscriber.reached.clear();
+        }
+    }
+
+    /** Returns whether every match through the head has been sent. If not, none has. */
+    private boolean tookShortcut(Subscriber subscriber, List<Batch> batches, long head) {
+        long matches = 0;
+        for (Vertex<Subscriber> end : subscriber.reached) matches += end.matchCount();
+        // Many items that match the same events are their sender's to merge.
+        if (matches > 4 * (head - nextRoundAfter)) return false;
+
+        long[] positions = union(subscriber.reached, deliveredThrough(subscriber));
+        if (positions.length == 0) return true;
+        if (!(subscriber.shortcut instanceof Predicate<Delivery> shortcut)) return false;
+        var slice = new LogSlice(batches, positions);
+        try {
+            return slice.sizeBytes() <= MOST_SLICE_BYTES && shortcut.test(new Delivery(slice, Position.of(head)));
+        } catch (RuntimeException failure) {
+            subscriber.shortcutFailure = failure;
+            return false;
+        }
+    }
+
+    private static long[] union(List<Vertex<Subscriber>> ends, long after) {
+        if (ends.size() == 1) return ends.getFirst().matchesAfter(after);
+        long[] all = ends.stream().flatMapToLong(end -> Arrays.stream(end.matchesAfter(after))).toArray();
+        Arrays.sort(all);
+        int size = 0;
+        for (long position : all) {
+            if (size == 0 || all[size - 1] != position) all[size++] = position;
+        }
+        return Arrays.copyOf(all, size);
+    }
+
+    /** Of one that is waiting. Each whole round that it has sat through gave it all of its matches. */
+    private long deliveredThrough(Subscriber subscriber) {
+        return rounds > subscriber.enteredAfterRound ? Math.max(subscriber.through, lastRoundThrough) : subscriber.through;
+    }
+
+    private void wake(Subscriber subscriber) {
+        Thread waiter = subscriber.waiter;
+        if (leave(subscriber)) LockSupport.unpark(waiter);
     }
 
     @Override
     public void close() {
         loop.close();
-        open.forEach(LiveSubscription::close);
+        open.keySet().forEach(Subscription::close);
     }
 }
