@@ -135,7 +135,7 @@ public final class JvmFlags {
 
     /** Half of the memory is left to the page cache and the index, and clients count as one more node. */
     private static long heapMibAmong(int nodes) {
-        return Math.clamp(memoryMib() / 2 / (nodes + 1), 256, 5120);
+        return Math.clamp(memoryMib() / 2 / (nodes + 1), 256, 6400);
     }
 
     private static long memoryMib() {

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The sizes of an index. None of them is part of the file format, so each may change between runs.
  *
- * @param memoryBytes heap for recent events, at 100 to 200 bytes each; an eighth goes to a filter of all tags, and a third to the counts of active ones
+ * @param memoryBytes heap for recent events, at 100 to 200 bytes each; an eighth goes to a filter of all tags, and a third or more to the counts of active ones
  * @param cacheBytes native memory for the files' blocks, filters and block indexes
  * @param flushAge the longest that an event waits before it is written to a file
  * @param threads how many threads may write files, and how many may compact them
@@ -73,8 +73,9 @@ public record IndexOptions(
         return Math.clamp(memoryBytes >> 12, 64, 1 << 16);
     }
 
+    /** About a third. The memtables and the filter stop growing at 880 MiB, and all the rest goes here. */
     public long tailCacheBytes() {
-        return memoryBytes / 16 * 5;
+        return Math.max(memoryBytes / 16 * 5, memoryBytes - 880 * MIB);
     }
 
     public long termBloomFilterBytes() {

@@ -16,6 +16,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.time.Duration;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -87,6 +88,23 @@ class TailCacheTest {
             latest.put(tag, value);
         }
         assertThat(remembered).isBetween(50_000, 190_000);
+    }
+
+    @Test
+    void aCacheWithRoomKeepsNearlyEverythingAsItGrows() {
+        var buckets = new BucketCache(16 << 20);
+        int names = 200_000;
+        for (int i = 0; i < names; i++) {
+            byte[] value = "the value of %07d".formatted(i).getBytes(StandardCharsets.UTF_8);
+            buckets.update(Name.tag("fan:" + i), _ -> value);
+        }
+        int kept = 0;
+        for (int i = 0; i < names; i++) {
+            if (!(buckets.get(Name.tag("fan:" + i)) instanceof byte[] value)) continue;
+            assertThat(value).asString().isEqualTo("the value of %07d".formatted(i));
+            kept++;
+        }
+        assertThat(kept).isGreaterThan(names / 100 * 99);
     }
 
     private static Memtable memtableWithFanAt(long after, long position) {

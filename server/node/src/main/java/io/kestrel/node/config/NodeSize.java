@@ -31,8 +31,8 @@ public record NodeSize(
 
     public static NodeSize of(long heapBytes, int cores) {
         IndexOptions index = IndexOptions.DEFAULT
-                .withMemoryBytes(heapBytes < 2048L * MIB ? heapBytes / 8 : Math.min(heapBytes / 4, 1280L * MIB))
-                .withCacheBytes(heapBytes < 256 * MIB ? heapBytes / 12 : heapBytes / 5)
+                .withMemoryBytes(indexHeapBytes(heapBytes))
+                .withCacheBytes(heapBytes < 256 * MIB ? heapBytes / 12 : Math.min(heapBytes / 5, Math.max(800L * MIB, heapBytes / 8)))
                 .withThreads(Math.clamp(cores / 4, 1, 3));
         // A small node shares its machine with many others, and must cost next to nothing when idle.
         LogOptions log = heapBytes < 128 * MIB
@@ -54,6 +54,12 @@ public record NodeSize(
                 Math.min(heapBytes / 32, 128L * MIB),
                 Math.clamp(cores / 2, 2, 12),
                 Duration.ofMillis(4));
+    }
+
+    /** Requests and their garbage need about 3 GiB at the highest rate. What they leave goes to the counts of active tags. */
+    private static long indexHeapBytes(long heapBytes) {
+        if (heapBytes < 2048L * MIB) return heapBytes / 8;
+        return Math.clamp(heapBytes - 3200L * MIB, heapBytes / 4, heapBytes / 5 * 3);
     }
 
     /** So small that a few hundred appends cross every boundary: of segments, of the window, and of the index's memory. */
