@@ -13,11 +13,15 @@ final class ReadThrottle implements LongConsumer {
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final LongSupplier bytesPerSecond;
+    private final int restFactor;
     private final BooleanSupplier stopping;
+    private long resumedNanos = System.nanoTime();
     private long paidUntilNanos = System.nanoTime();
     private long bytes;
 
-    ReadThrottle(LongSupplier bytesPerSecond, BooleanSupplier stopping) {
+    /** @param restFactor it also rests this many times as long as it took, so it yields when the cores or the disk are short */
+    ReadThrottle(LongSupplier bytesPerSecond, int restFactor, BooleanSupplier stopping) {
+        this.restFactor = restFactor;
         this.bytesPerSecond = bytesPerSecond;
         this.stopping = stopping;
     }
@@ -26,10 +30,13 @@ final class ReadThrottle implements LongConsumer {
     @Override
     public void accept(long bytesRead) {
         bytes += bytesRead;
-        paidUntilNanos = Math.max(paidUntilNanos, System.nanoTime())
-                + (long) (1e9 * (double) bytesRead / (double) bytesPerSecond.getAsLong());
+        long nowNanos = System.nanoTime();
+        long forBytesNanos = (long) (1e9 * (double) bytesRead / (double) bytesPerSecond.getAsLong());
+        long forWorkNanos = restFactor * Math.min(nowNanos - resumedNanos, LONGEST_NAP_NANOS);
+        paidUntilNanos = Math.max(paidUntilNanos, nowNanos) + Math.max(forBytesNanos, forWorkNanos);
         while (!stopping.getAsBoolean()) {
-            long ahead = paidUntilNanos - System.nanoTime();
+            resumedNanos = System.nanoTime();
+            long ahead = paidUntilNanos - resumedNanos;
             if (ahead < SHORTEST_NAP_NANOS) return;
             LockSupport.parkNanos(Math.min(ahead, LONGEST_NAP_NANOS));
         }
