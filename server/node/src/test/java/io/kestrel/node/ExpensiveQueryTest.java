@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -121,6 +122,30 @@ class ExpensiveQueryTest {
 
             enough.set(true);
             assertThat(walks).allSatisfy(count -> assertThat(count.join()).isEqualTo(MEETINGS));
+        } finally {
+            enough.set(true);
+        }
+    }
+
+    @Test
+    void aLongWalkIsBegunOnceAndHoldsNoThreadThatItsOwnSenderNeeds() {
+        IndexView view = node.node.state().indexed().view();
+        Caller caller = Caller.within(1, Duration.ofHours(1));
+        var enough = new AtomicBoolean();
+        var begun = new AtomicInteger();
+        Supplier<Long> walk = () -> {
+            begun.incrementAndGet();
+            while (!enough.get()) view.count(BOTH, 0, Long.MAX_VALUE);
+            return view.count(BOTH, 0, Long.MAX_VALUE);
+        };
+        try (FairPool pool = new FairPool("test", 1, new Failures(_ -> {}))) {
+            CompletableFuture<Long> count = pool.submit(caller, walk);
+
+            assertThat(pool.submit(caller, () -> "answered")).succeedsWithin(Duration.ofSeconds(60));
+
+            enough.set(true);
+            assertThat(count.join()).isEqualTo(MEETINGS);
+            assertThat(begun).hasValue(1);
         } finally {
             enough.set(true);
         }

@@ -115,6 +115,10 @@ public final class PostingBlock implements PostingRun {
         return new PostingBlock(after, earlier, postings, countThrough(position), false);
     }
 
+    public boolean isSealed() {
+        return sealed;
+    }
+
     /** Nothing in this block or before it lies beyond this position. */
     public long newest() {
         return size == 0 ? after : position(size - 1);

@@ -118,12 +118,17 @@ public final class IndexFiles {
         return database.get(term, value -> value == null ? PostingBlock.EMPTY : PostingBlock.decode(value, false));
     }
 
-    /** The sealed block that covers a position, which lies before the term's tail. */
-    public PostingBlock sealedBlock(Name term, long position) {
+    /** @param kept whether it may hold on to its place until it is closed */
+    public IndexStore.Seeker newSeeker(boolean kept) {
+        return kept ? database.newSeeker() : database.oneOffSeeker();
+    }
+
+    /** The sealed block that covers a position, which lies before a tail that was read before the seeker was made. */
+    public PostingBlock sealedBlock(Name term, long position, IndexStore.Seeker seeker) {
         beginRead();
         byte[] target = blockKey(term.bytes, position);
         int prefix = target.length - Long.BYTES;
-        return database.scan(target, Cache.FILL, blocks -> {
+        return seeker.scan(target, blocks -> {
             byte[] key = blocks.key();
             if (key != null && key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix)) {
                 PostingBlock block = PostingBlock.decode(blocks.value(), true);

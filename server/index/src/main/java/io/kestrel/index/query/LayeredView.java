@@ -27,14 +27,16 @@ public record LayeredView(
 
     @Override
     public long count(Query query, long after, long through) {
-        QueryEvaluation evaluation = evaluation(after, through, false);
+        try (QueryEvaluation evaluation = evaluation(after, through, false)) {
         return evaluation == null ? 0 : evaluation.count(query);
+        }
     }
 
     @Override
     public long[] find(Query query, long after, long through, boolean backwards, int limit) {
-        QueryEvaluation evaluation = evaluation(after, through, backwards);
+        try (QueryEvaluation evaluation = evaluation(after, through, backwards)) {
         return evaluation == null || limit <= 0 ? NOTHING : evaluation.find(query, limit);
+        }
     }
 
     private @Nullable QueryEvaluation evaluation(long after, long through, boolean backwards) {
@@ -45,8 +47,9 @@ public record LayeredView(
 
     @Override
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
-        QueryEvaluation evaluation = evaluation(after, head(), false);
+        try (QueryEvaluation evaluation = evaluation(after, head(), false)) {
         return evaluation == null ? 0 : evaluation.balance(tag, taken, returned);
+        }
     }
 
     @Override

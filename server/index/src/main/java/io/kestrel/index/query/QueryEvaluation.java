@@ -14,14 +14,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import io.kestrel.index.rocks.IndexStore.Seeker;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one question about one range, which is not empty, by turning its query into counts or cursors. */
-final class QueryEvaluation {
+final class QueryEvaluation implements AutoCloseable {
+    /** Each holds a few blocks of every run in native memory. */
+    private static final int MOST_SEEKERS_KEPT = 16;
+
     private final Layers layers;
     private final IndexFiles files;
     private final TypeCodes typeCodes;
     private final Walk walk;
+    private @Nullable List<Seeker> seekers;
 
     QueryEvaluation(Layers layers, IndexFiles files, TypeCodes typeCodes, Walk walk) {
         this.layers = layers;
@@ -58,6 +63,18 @@ final class QueryEvaluation {
             positions[size++] = Math.abs(step);
         }
         return size == positions.length ? positions : Arrays.copyOf(positions, size);
+    }
+
+    Seeker newSeeker() {
+        if (seekers == null) seekers = new ArrayList<>();
+        if (seekers.size() == MOST_SEEKERS_KEPT) return files.newSeeker(false);
+        seekers.add(files.newSeeker(true));
+        return seekers.getLast();
+    }
+
+    @Override
+    public void close() {
+        if (seekers != null) seekers.forEach(Seeker::close);
     }
 
     /** The question behind every plain clause. Nothing has to be merged for it. */
@@ -119,7 +136,7 @@ final class QueryEvaluation {
     }
 
     private TermHistory history(Name term) {
-        return new TermHistory(term, layers, files);
+        return new TermHistory(term, layers, files, this);
     }
 
     /** "Held on this fan, or sold on this fan" is "held or sold on this fan", which is a single list. */

@@ -10,6 +10,10 @@ final class TermCursor implements Cursor {
     private static final int PATIENCE_BLOCKS = 8;
 
     private static final int STEPS_BETWEEN_TIME_CHECKS = 256;
+    /** What it costs to find the postings around a position in the files, and in a memtable. */
+    private static final int BLOCK_STEPS = 256;
+
+    private static final int MEMTABLE_STEPS = 8;
 
     private final TermHistory history;
     private final TypeFilter types;
@@ -55,6 +59,7 @@ final class TermCursor implements Cursor {
         run = history.runAt(Math.abs(step));
         runLastStep = Math.min(walk.lastStep(), walk.backwards() ? -(run.after() + 1) : history.endOf(run));
         index = indexOf(step);
+        TimeLimit.spend(run instanceof PostingBlock block && block.isSealed() ? BLOCK_STEPS : MEMTABLE_STEPS);
     }
 
     private long searchRun(long step) {
@@ -70,7 +75,7 @@ final class TermCursor implements Cursor {
     }
 
     private void countStep() {
-        if (++steps % STEPS_BETWEEN_TIME_CHECKS == 0) TimeLimit.check();
+        if (++steps % STEPS_BETWEEN_TIME_CHECKS == 0) TimeLimit.spend(STEPS_BETWEEN_TIME_CHECKS);
     }
 
     private boolean inRun() {

@@ -8,6 +8,7 @@ import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.files.IndexFiles.Tail;
 import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.Memtable;
+import io.kestrel.index.rocks.IndexStore.Seeker;
 import org.jspecify.annotations.Nullable;
 
 /** The postings of one tag or type, in memory and in the files, for the length of one question. */
@@ -15,10 +16,14 @@ final class TermHistory {
     private final Name term;
     private final Layers layers;
     private final IndexFiles files;
+    private final QueryEvaluation question;
+    private @Nullable Seeker seeker;
     private @Nullable Tail end;
     private @Nullable Tail whole;
 
-    TermHistory(Name term, Layers layers, IndexFiles files) {
+    /** @param question closes what this opens */
+    TermHistory(Name term, Layers layers, IndexFiles files, QueryEvaluation question) {
+        this.question = question;
         this.term = term;
         this.layers = layers;
         this.files = files;
@@ -71,7 +76,9 @@ final class TermHistory {
 
     private PostingBlock blockAt(long position) {
         PostingBlock newest = tailFor(position).block();
-        return position > newest.after() ? newest : files.sealedBlock(term, position);
+        if (position > newest.after()) return newest;
+        if (seeker == null) seeker = question.newSeeker();
+        return files.sealedBlock(term, position, seeker);
     }
 
     /** The summary if there is one that covers this position, and otherwise the whole tail. */

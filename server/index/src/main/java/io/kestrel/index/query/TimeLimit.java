@@ -3,16 +3,33 @@ package io.kestrel.index.query;
 import io.kestrel.index.api.OutOfTimeException;
 import java.util.function.Supplier;
 
-/** Ends long walks. Several tags together can cost a step for each event that carries one, and no query shows that. */
+/** Ends or pauses long walks. Several tags together can cost a step for each event that carries one, and no query shows that. */
 public final class TimeLimit {
     private static final long BRIEF_NANOS = 200_000;
-    private static final ScopedValue<Long> DEADLINE_NANOS = ScopedValue.newInstance();
+    private static final int STEPS_BETWEEN_CHECKS = 256;
+    /** A millisecond or two. Steps and not time, so that a cheap question is not taken for a long one when the cores are short. */
+    private static final int STEPS_BETWEEN_PAUSES = 1 << 16;
 
-    private TimeLimit() {}
+    private static final ScopedValue<TimeLimit> CURRENT = ScopedValue.newInstance();
+
+    private final long deadlineNanos;
+    private final Runnable pause;
+    private int stepsSinceCheck;
+    private int stepsSincePause;
+
+    private TimeLimit(long deadlineNanos, Runnable pause) {
+        this.deadlineNanos = deadlineNanos;
+        this.pause = pause;
+    }
 
     /** @throws OutOfTimeException if a question that {@code work} asks of an index is still walking at the deadline */
     public static <T> T until(long deadlineNanos, Supplier<T> work) {
-        return ScopedValue.where(DEADLINE_NANOS, deadlineNanos).call(work::get);
+        return until(deadlineNanos, () -> {}, work);
+    }
+
+    /** @param pause runs after each stretch of a long walk, with no lock of the index held. It may block or throw. */
+    public static <T> T until(long deadlineNanos, Runnable pause, Supplier<T> work) {
+        return ScopedValue.where(CURRENT, new TimeLimit(deadlineNanos, pause)).call(work::get);
     }
 
     /** For a thread that serves many clients, such as an event loop. */
@@ -20,7 +37,18 @@ public final class TimeLimit {
         return until(System.nanoTime() + BRIEF_NANOS, work);
     }
 
-    static void check() {
-        if (DEADLINE_NANOS.isBound() && System.nanoTime() - DEADLINE_NANOS.get() > 0) throw new OutOfTimeException();
+    static void spend(int steps) {
+        if (CURRENT.isBound()) CURRENT.get().count(steps);
+    }
+
+    private void count(int steps) {
+        stepsSinceCheck += steps;
+        if (stepsSinceCheck < STEPS_BETWEEN_CHECKS) return;
+        stepsSincePause += stepsSinceCheck;
+        stepsSinceCheck = 0;
+        if (System.nanoTime() - deadlineNanos > 0) throw new OutOfTimeException();
+        if (stepsSincePause < STEPS_BETWEEN_PAUSES) return;
+        stepsSincePause = 0;
+        pause.run();
     }
 }

@@ -31,6 +31,14 @@ public interface IndexStore extends AutoCloseable {
         T over(Entries entries) throws RocksDBException;
     }
 
+    /** Scans again and again. It sees at least what the store held when it was made. For one thread. */
+    interface Seeker extends AutoCloseable {
+        <T> T scan(byte[] firstKey, Scan<T> scan);
+
+        @Override
+        default void close() {}
+    }
+
     enum Cache {
         FILL,
         SPARE
@@ -41,6 +49,21 @@ public interface IndexStore extends AutoCloseable {
     <T> T get(byte[] key, Decoder<T> decoder);
 
     <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan);
+
+    /** For many scans near each other, which it may make cheaper. It must be closed. */
+    default Seeker newSeeker() {
+        return oneOffSeeker();
+    }
+
+    /** Holds nothing between its scans. */
+    default Seeker oneOffSeeker() {
+        return new Seeker() {
+            @Override
+            public <T> T scan(byte[] firstKey, Scan<T> scan) {
+                return IndexStore.this.scan(firstKey, Cache.FILL, scan);
+            }
+        };
+    }
 
     /** Removes the new files that were never ingested. Call it before writing more. */
     void discardNewFiles();

@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class RocksStore implements IndexStore {
     final RocksSettings settings;
 
     private final StampedLock gate = new StampedLock();
+    private final Set<RocksIterator> keptIterators = ConcurrentHashMap.newKeySet();
     private @Nullable RocksDB rocks;
     private boolean closed;
     private volatile @Nullable DamagedIndexException damage;
@@ -106,6 +109,36 @@ public final class RocksStore implements IndexStore {
                 return scan.over(new Iterated(iterator));
             }
         });
+    }
+
+    /** A new iterator has to find its place in every run from the top, which costs several times what a short seek does. */
+    @Override
+    public Seeker newSeeker() {
+        return new Seeker() {
+            private @Nullable RocksIterator iterator;
+
+            @Override
+            public <T> T scan(byte[] firstKey, Scan<T> scan) {
+                return call(open -> {
+                    if (iterator == null || !iterator.isOwningHandle()) {
+                        iterator = open.newIterator(settings.reads);
+                        keptIterators.add(iterator);
+                    }
+                    iterator.seek(firstKey);
+                    return scan.over(new Iterated(iterator));
+                });
+            }
+
+            @Override
+            public void close() {
+                long stamp = gate.readLock();
+                try {
+                    if (iterator != null && keptIterators.remove(iterator)) iterator.close();
+                } finally {
+                    gate.unlockRead(stamp);
+                }
+            }
+        };
     }
 
     private record Iterated(RocksIterator iterator) implements Entries {
@@ -230,6 +263,8 @@ public final class RocksStore implements IndexStore {
     }
 
     private void disconnect() {
+        keptIterators.forEach(RocksIterator::close);
+        keptIterators.clear();
         if (rocks != null) rocks.close();
         rocks = null;
     }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches for the matches of a streamed read that are too costly to find in one go. A stream has no deadline, so the
- * search cannot be given up. It goes through the log in short stretches instead, each of which queues with all other long
- * walks, and holds nothing in between.
+ * search cannot be given up. It goes through the log in short stretches instead, each of which queues with those of all other
+ * streams, and holds nothing in between.
  */
 final class BackgroundScan {
     private static final long STRETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -81,7 +81,7 @@ final class BackgroundScan {
 
     private void goOn() {
         requireWanted.run();
-        span = pool.submitLongWalk(this::tryStretch).join();
+        span = pool.submitStretch(this::tryStretch).join();
     }
 
     /** Returns the span for the next try. */

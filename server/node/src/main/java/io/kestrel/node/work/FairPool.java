@@ -1,6 +1,5 @@
 package io.kestrel.node.work;
 
-import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
 import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.api.Caller;
@@ -11,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -19,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Threads for work that may wait on the disk. Clients take turns, and none gets more than half the threads, so one
- * with many or expensive requests delays mostly itself. All long walks of the index count as one client's, so that
- * opening more connections does not get them more threads. Threads that do wait for the disk get {@link SpareThreads}.
+ * with many or expensive requests delays mostly itself. A walk of the index that turns out long takes its thread
+ * out of the pool, to the {@link LongWalks}. Threads that do wait for the disk get {@link SpareThreads}.
  */
 public final class FairPool implements AutoCloseable {
-    private static final long LONG_WALKERS = Long.MIN_VALUE;
-    private static final long LONG_WALK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long STREAMS = Long.MIN_VALUE;
+    private static final int MOST_LONG_WALKS_PER_THREAD = 16;
     private static final int MOST_SPARE_THREADS_PER_THREAD = 15;
     private static final int MOST_SPINS = 400;
 
@@ -38,9 +37,10 @@ public final class FairPool implements AutoCloseable {
     private final LoadShedder shedder = new LoadShedder();
     private final int threadsForOneClient;
     private final int usualThreads;
-    private final Thread.Builder newThreads;
+    private final ThreadFactory newThreads;
     private final Supplier<DiskWait> diskWaitOfThisThread;
     private final SpareThreads spareThreads;
+    private final LongWalks longWalks;
     private @Nullable Condition waking;
     private int wantedThreads;
     private int threads;
@@ -70,7 +70,8 @@ public final class FairPool implements AutoCloseable {
 
         this.usualThreads = threads;
         this.threadsForOneClient = Math.max(1, threads / 2);
-        this.newThreads = Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon();
+        this.newThreads = Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory();
+        this.longWalks = new LongWalks(Math.max(1, threads / 4), MOST_LONG_WALKS_PER_THREAD * threads);
         this.diskWaitOfThisThread = diskWaitOfThisThread;
         this.spareThreads = new SpareThreads(name, this::hasBacklog, this::keepSpareThreads);
         keepSpareThreads(0);
@@ -78,7 +79,7 @@ public final class FairPool implements AutoCloseable {
     }
 
     /** Fails as unavailable, with the work not begun, if it is shed or the deadline passes first. Work
-     * that is still walking the index at the deadline is ended. A long walk is ended once before that and begun again, so work must have no
+     * that is still walking the index at the deadline is ended. So is a long walk for which there is no room, so work must have no
      * effect until it has walked. */
     public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work) {
         var result = new CompletableFuture<T>();
@@ -86,9 +87,9 @@ public final class FairPool implements AutoCloseable {
         return result;
     }
 
-    /** For one stretch of a walk that is known to be long. It has no deadline, so the work must bound itself. */
-    public <T> CompletableFuture<T> submitLongWalk(Supplier<T> work) {
-        return submit(Caller.within(LONG_WALKERS, Duration.ofDays(1)), work);
+    /** For one stretch of a stream's search. All streams count as one client. It has no deadline, so the work must bound itself. */
+    public <T> CompletableFuture<T> submitStretch(Supplier<T> work) {
+        return submit(Caller.within(STREAMS, Duration.ofDays(1)), work);
     }
 
     /** The memory account bounds the queue. */
@@ -126,7 +127,7 @@ public final class FairPool implements AutoCloseable {
         acquire();
         try {
             wantedThreads = usualThreads + Math.min(count, MOST_SPARE_THREADS_PER_THREAD * usualThreads);
-            for (; threads < wantedThreads; threads++) added.add(newThreads.unstarted(this::work));
+            for (; threads < wantedThreads; threads++) added.add(newThreads.newThread(this::work));
         } finally {
             lock.unlock();
         }
@@ -171,16 +172,17 @@ public final class FairPool implements AutoCloseable {
                 client.inTurn = false;
                 client.running++;
                 task = client.tasks.removeFirst();
-                // A long walk waits for all the others by design, and may be part of a stream.
-                shed = client.id != LONG_WALKERS && shedder.sheds(task.stamp());
+                // A stream's stretch waits for all the others by design.
+                shed = client.id != STREAMS && shedder.sheds(task.stamp());
                 offerTurn(client);
                 if (!runnable.isEmpty()) wakeOne();
             } finally {
                 lock.unlock();
             }
             if (shed) task.result().completeExceptionally(Unavailable.overloaded());
-            else run(task);
+            boolean stays = shed || run(client, task);
             task.caller().charge().release();
+            if (!stays) return;
         }
     }
 
@@ -214,19 +216,31 @@ public final class FairPool implements AutoCloseable {
         return true;
     }
 
-    private <T> void run(Task<T> task) {
+    /** Returns whether this thread is still the pool's. */
+    private <T> boolean run(Client client, Task<T> task) {
         Caller caller = task.caller();
-        boolean onTrial = caller.client() != LONG_WALKERS && caller.nanosLeft() > 2 * LONG_WALK_NANOS;
+        LongWalks.Walk walk = longWalks.new Walk(caller, () -> replaceThisThread(client));
         try {
-            if (caller.nanosLeft() <= 0) throw Unavailable.overloaded();
-            long endNanos = onTrial ? System.nanoTime() + LONG_WALK_NANOS : caller.deadlineNanos();
-            task.result().complete(TimeLimit.until(endNanos, task.work()));
-        } catch (OutOfTimeException tooLong) {
-            if (!onTrial) task.result().completeExceptionally(failures.explain(tooLong));
-            else enqueue(new Caller(LONG_WALKERS, caller.deadlineNanos(), caller.charge()), task.work(), task.result());
+            T result;
+            try (walk) {
+                if (caller.nanosLeft() <= 0) throw Unavailable.overloaded();
+                result = client.id == STREAMS ? task.work().get() : TimeLimit.until(caller.deadlineNanos(), walk::pause, task.work());
+            }
+            task.result().complete(result);
         } catch (RuntimeException failure) {
             task.result().completeExceptionally(failures.explain(failure));
         }
+        return !walk.isLong();
+    }
+
+    private void replaceThisThread(Client client) {
+        acquire();
+        try {
+            finished(client);
+        } finally {
+            lock.unlock();
+        }
+        newThreads.newThread(this::work).start();
     }
 
     /** Takes no more work. What is queued still runs, so that every caller gets an answer. */
