@@ -32,8 +32,7 @@ public final class PageCodec {
 
     /** A message of {@link #SUBSCRIBE}, in an array that this thread's next call overwrites. */
     public static Encoded lend(Delivery delivery) {
-        ProtoWriter out = LENT.get();
-        out.cutTo(0);
+        ProtoWriter out = LENT.get().rewind();
         EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, delivery.events());
         out.number(Wire.Delivery.THROUGH_FIELD_NUMBER, delivery.through().value());
         return out.finish();

@@ -29,6 +29,12 @@ final class ProtoWriter {
         return this;
     }
 
+    /** Starts again in the same array, however large it is. */
+    ProtoWriter rewind() {
+        size = 0;
+        return this;
+    }
+
     void number(int field, long value) {
         if (value != 0) presentNumber(field, value);
     }
