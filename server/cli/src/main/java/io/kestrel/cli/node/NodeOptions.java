@@ -85,7 +85,7 @@ final class NodeOptions {
             names = "--fan-out",
             paramLabel = "N",
             description =
-                    "How many read replicas a read replica feeds at most. A follower feeds half as many. Default: ${DEFAULT-VALUE}.")
+                    "How many read replicas a read replica feeds at most. A voter feeds an eighth as many. Default: ${DEFAULT-VALUE}.")
     int fanOut = TreeOptions.VOTER.fanOut();
 
     @Option(

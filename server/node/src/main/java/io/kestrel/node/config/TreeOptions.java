@@ -8,7 +8,8 @@ import java.util.List;
  * A node's part in the tree of read replicas.
  *
  * @param replicaOf peer addresses of any members, through which a read replica finds the cluster; empty on a voter
- * @param fanOut the most children of a read replica. A follower takes half as many, and the leader a quarter.
+ * @param fanOut the most children of a read replica. A voter takes an eighth as many: each child costs it a copy
+ *     of the log, read, compressed and sent, on the cores that buyers wait for.
  * @param pace the least time between two deliveries from a voter. Everything below moves in those waves.
  */
 public record TreeOptions(List<String> replicaOf, int fanOut, Duration pace) {
@@ -23,10 +24,6 @@ public record TreeOptions(List<String> replicaOf, int fanOut, Duration pace) {
     }
 
     public int mostChildren(NodeStatus.Role role) {
-        return switch (role) {
-            case REPLICA -> fanOut;
-            case FOLLOWER, CANDIDATE -> Math.max(1, fanOut / 2);
-            case LEADER -> Math.clamp(fanOut / 4, 1, 2);
-        };
+        return role == NodeStatus.Role.REPLICA ? fanOut : Math.max(1, fanOut / 8);
     }
 }
