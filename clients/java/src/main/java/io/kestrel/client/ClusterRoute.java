@@ -11,7 +11,6 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,7 +176,8 @@ final class ClusterRoute extends Route {
         if (better == null || better.equals(node) || !better.isResponsive()) return true;
         int sinceNewLeader = (int) Math.min(loop.ticks() - leaderSinceTick, Integer.MAX_VALUE);
         int patience = exchange.isSilent() ? 0 : sinceNewLeader;
-        List<Call<?>> moved = move(exchange, Call.Kind.APPEND, call -> patience, node);
+        List<Call<?>> moved = exchange.overdue(Call.Kind.APPEND, call -> patience);
+        moved.forEach(call -> moveOn(call, node));
         if (!moved.isEmpty()) appendRetries.startAfresh(FIRST_WAVE);
         return !exchange.isSilent();
     }
@@ -188,17 +188,16 @@ final class ClusterRoute extends Route {
         boolean stalled = exchange.stalledTicks(Call.Kind.READ) >= READ_PATIENCE_TICKS + slackTicks();
         int patience = stalled ? READ_PATIENCE_TICKS : LONE_READ_PATIENCE_TICKS;
         if (!stalled && !exchange.hasBeenOvertakenBy(patience)) return;
-        if (!move(exchange, Call.Kind.READ, call -> patience * call.attempts, node)
-                .isEmpty()) avoid(node);
+        for (Call<?> call : exchange.overdue(Call.Kind.READ, read -> patience * read.attempts)) {
+            if (!exchange.isSilent() && ((ReadCall<?>) call).isLikelyAtWork(this, exchange)) continue;
+            moveOn(call, node);
+            avoid(node);
+        }
     }
 
-    private List<Call<?>> move(Exchange exchange, Call.Kind kind, ToIntFunction<Call<?>> patienceTicks, Node node) {
-        List<Call<?>> overdue = exchange.overdue(kind, patienceTicks);
-        for (Call<?> call : overdue) {
-            call.setBack(node.address + " did not answer in time");
-            retry(call);
-        }
-        return overdue;
+    private void moveOn(Call<?> call, Node from) {
+        call.setBack(from.address + " did not answer in time");
+        retry(call);
     }
 
     private void avoid(Node node) {

@@ -20,6 +20,11 @@ abstract class ReadCall<T> extends Call<T> {
     /** A buyer waits for it, and should not sit out a read replica's pause or lag. */
     final boolean ofADecision;
 
+    /** An empty read that followed attempt {@code probedAttempt} to its node. */
+    private @Nullable ReadCall<?> probe;
+
+    private int probedAttempt;
+
     private ReadCall(Route route, Consistency wanted, boolean ofADecision, long deadlineNanos) {
         super(route, Kind.READ, deadlineNanos);
         this.consistency = route.notGoingBack(wanted);
@@ -38,6 +43,14 @@ abstract class ReadCall<T> extends Call<T> {
             @Nullable
             ReadResult interpret(Answer reply, int attempt) {
                 return reply instanceof Answer.ToRead found ? found.result() : failed(reply);
+            }
+
+            @Override
+            boolean mayBeCostly() {
+                return read.selections().stream()
+                        .map(selection -> selection.query().items())
+                        .anyMatch(items -> items.size() > 1
+                                || items.stream().anyMatch(item -> item.tags().size() > 1));
             }
 
             @Override
@@ -66,6 +79,29 @@ abstract class ReadCall<T> extends Call<T> {
                 return found.head().value();
             }
         };
+    }
+
+    /** Whether a node may have to walk the index for it. */
+    boolean mayBeCostly() {
+        return false;
+    }
+
+    /**
+     * For an overdue attempt. Another node would take as long over a costly read, so it stays where an empty read is
+     * answered. That proves nothing of the node's disk, so it stays for only half of its time.
+     */
+    final boolean isLikelyAtWork(Route route, Exchange exchange) {
+        long nowNanos = System.nanoTime();
+        if (!mayBeCostly() || nowNanos - startedNanos > deadlineNanos - nowNanos) return false;
+        if (probe == null || probedAttempt != attempts) {
+            ReadCall<?> empty = of(route, Read.of().with(consistency), false, deadlineNanos);
+            empty.startedNanos = nowNanos;
+            answer.whenComplete((value, failure) -> empty.answer.cancel(false));
+            exchange.send(empty);
+            probe = empty;
+            probedAttempt = attempts;
+        }
+        return probe.attempts == 1;
     }
 
     /** Whether a node that has reached this position need not wait to answer it. */

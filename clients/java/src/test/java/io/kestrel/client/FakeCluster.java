@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Group;
+import io.kestrel.model.Query;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -31,6 +33,10 @@ final class FakeCluster implements AutoCloseable {
     volatile int pageEvents = 1000;
     final List<Wire.Selection> scans = new CopyOnWriteArrayList<>();
     volatile long firstScanStallsAt;
+    /** Nodes never finish a read of this query. */
+    volatile @Nullable Query endless;
+
+    final AtomicInteger endlessReadsBegun = new AtomicInteger();
     volatile int leader;
     volatile long term = 1;
     /** Stands between a request to append and the log. A null answer is never sent. */

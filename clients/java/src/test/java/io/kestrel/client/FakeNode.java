@@ -159,6 +159,11 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
             Read read = FromWire.read(request.getRead());
             long head = headFor(read.consistency());
             if (head < 0) return;
+            if (read.selections().stream()
+                    .anyMatch(selection -> selection.query().equals(cluster.endless))) {
+                cluster.endlessReadsBegun.incrementAndGet();
+                return;
+            }
             List<Matches> matches = read.selections().stream()
                     .map(selection -> cluster.log.select(selection, head, cluster.pageEvents))
                     .toList();

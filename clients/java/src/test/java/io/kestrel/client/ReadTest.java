@@ -25,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,6 +88,30 @@ class ReadTest {
         add(3);
 
         assertThat(client.count(Query.ALL)).isEqualTo(3);
+    }
+
+    @Test
+    void aCostlyReadLeavesNodesThatAreCutOffOrFrozenToo() {
+        KestrelClient client = cluster.connectAndSettle();
+        cluster.nodes.get(1).cutOff();
+        cluster.nodes.get(2).frozen = true;
+        add(3);
+
+        assertThat(client.count(Query.tagged("big", "small"))).isZero();
+    }
+
+    @Test
+    void aCostlyReadIsNotBegunAgainOnOtherNodes() {
+        Query costly = Query.tagged("big", "bigger");
+        cluster.endless = costly;
+        KestrelClient client = cluster.connectAndSettle();
+
+        var answer = client.async().read(Read.of(Selection.count(costly)));
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1500));
+
+        assertThat(answer).isNotDone();
+        // A node that is starved of a core for a moment may be left once.
+        assertThat(cluster.endlessReadsBegun.get()).isLessThanOrEqualTo(2);
     }
 
     @Test

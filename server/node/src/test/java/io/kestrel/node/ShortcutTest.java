@@ -129,19 +129,25 @@ class ShortcutTest {
             pagesRead.incrementAndGet();
             return page.get();
         };
-        try (Subscription idle = node.store().subscribe(wide, Position.START, ScriptedNode.caller()).join()) {
+        try (Subscription idle = node.store()
+                .subscribe(wide, Position.START, ScriptedNode.caller())
+                .join()) {
             idle.next(gate);
             pagesRead.set(0);
             for (int i = 0; i < 20; i++) commit(1);
             Position head = node.read(Selection.count(Query.ALL)).head();
 
-            while (head.isAfter(idle.next(gate).through())) assertThat(node.fatal).isEmpty();
+            while (head.isAfter(idle.next(gate).through()))
+                assertThat(node.fatal).isEmpty();
             assertThat(pagesRead).hasValue(0);
 
             node.commit(Append.of(Event.of("Seen", "doc:999", "other")));
             List<StoredEvent> events = List.of();
             while (events.isEmpty()) events = idle.next(gate).events();
-            assertThat(events).singleElement().extracting(StoredEvent::position).isEqualTo(Position.of(head.value() + 1));
+            assertThat(events)
+                    .singleElement()
+                    .extracting(StoredEvent::position)
+                    .isEqualTo(Position.of(head.value() + 1));
         }
     }
 
@@ -163,7 +169,11 @@ class ShortcutTest {
                 .toList();
 
         for (int i = 0; i < 300; i++) {
-            List<String> some = i % 50 == 0 ? tags : tags.subList(0, 5).stream().filter(_ -> random.nextBoolean()).toList();
+            List<String> some = i % 50 == 0
+                    ? tags
+                    : tags.subList(0, 5).stream()
+                            .filter(_ -> random.nextBoolean())
+                            .toList();
             node.commit(Append.of(Event.of("ABC".substring(i % 3, i % 3 + 1), some.toArray(String[]::new))));
             LockSupport.parkNanos(random.nextInt(3_000_000));
         }
@@ -172,7 +182,8 @@ class ShortcutTest {
         for (int i = 0; i < queries.size(); i++)
             assertThat(readers.get(i).join())
                     .as("%s", queries.get(i))
-                    .isEqualTo(List.copyOf(node.read(Selection.events(queries.get(i))).first().events()));
+                    .isEqualTo(List.copyOf(
+                            node.read(Selection.events(queries.get(i))).first().events()));
     }
 
     /** Subscribes anew after every other delivery of its own reader. */
@@ -180,7 +191,9 @@ class ShortcutTest {
         List<StoredEvent> events = new CopyOnWriteArrayList<>();
         Position through = Position.START;
         while (end.getNow(Position.END).isAfter(through)) {
-            try (Subscription one = node.store().subscribe(query, through, ScriptedNode.caller()).join()) {
+            try (Subscription one = node.store()
+                    .subscribe(query, through, ScriptedNode.caller())
+                    .join()) {
                 one.offerTo(delivery -> delivery.through().value() % 7 != 0 && events.addAll(delivery.events()));
                 for (int i = 0; i < 2; i++) {
                     Delivery delivery = one.next();

@@ -2,9 +2,9 @@ package io.kestrel.protocol.direct;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.kestrel.model.Delivery;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.Wire;
-import io.kestrel.model.Delivery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.BiConsumer;

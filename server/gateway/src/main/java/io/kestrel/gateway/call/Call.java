@@ -278,9 +278,15 @@ public final class Call {
 
     /** @param liveSink never blocks, so the node's own thread may give it new events. The two are never called at once. */
     public void subscribe(
-            Query query, Position after, Runnable onOpen, Consumer<Delivery> sink, @Nullable Consumer<Delivery> liveSink) {
+            Query query,
+            Position after,
+            Runnable onOpen,
+            Consumer<Delivery> sink,
+            @Nullable Consumer<Delivery> liveSink) {
         Limits.validate(query);
-        long names = query.items().stream().mapToLong(item -> item.tags().size() + item.types().size()).sum();
+        long names = query.items().stream()
+                .mapToLong(item -> item.tags().size() + item.types().size())
+                .sum();
         Charge open = chargeAsStream(names * SUBSCRIBED_NAME_BYTES);
         try (Subscription subscription =
                         admission.store().subscribe(query, after, caller).join();

@@ -1,11 +1,11 @@
 package io.kestrel.gateway.call;
 
 import io.kestrel.model.Matches;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.Subscription;
-import io.kestrel.model.StoredEvent;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -10,9 +10,9 @@ import io.netty.handler.codec.http2.Http2Error;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.function.Supplier;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call on its connection. Only the connection's event loop may use it, except where a method says otherwise. */

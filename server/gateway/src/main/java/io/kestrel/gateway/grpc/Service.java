@@ -9,6 +9,7 @@ import io.grpc.protobuf.ProtoFileDescriptorSupplier;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.protocol.direct.Encoded;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import io.kestrel.protocol.direct.Encoded;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the methods of one gRPC service. */

@@ -140,7 +140,8 @@ final class BucketCache {
             int end = endOfRecords(page, start, start + BUCKET_BYTES);
             for (int at = start; at < end; at += lengthAt(page, at)) {
                 int target = startOf(larger, Hashing.of(page, at + HEADER_BYTES, page[at] & 0xFF));
-                System.arraycopy(page, at, larger, endOfRecords(larger, target, target + BUCKET_BYTES), lengthAt(page, at));
+                System.arraycopy(
+                        page, at, larger, endOfRecords(larger, target, target + BUCKET_BYTES), lengthAt(page, at));
             }
         }
         return larger;

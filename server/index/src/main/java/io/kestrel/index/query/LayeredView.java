@@ -28,14 +28,14 @@ public record LayeredView(
     @Override
     public long count(Query query, long after, long through) {
         try (QueryEvaluation evaluation = evaluation(after, through, false)) {
-        return evaluation == null ? 0 : evaluation.count(query);
+            return evaluation == null ? 0 : evaluation.count(query);
         }
     }
 
     @Override
     public long[] find(Query query, long after, long through, boolean backwards, int limit) {
         try (QueryEvaluation evaluation = evaluation(after, through, backwards)) {
-        return evaluation == null || limit <= 0 ? NOTHING : evaluation.find(query, limit);
+            return evaluation == null || limit <= 0 ? NOTHING : evaluation.find(query, limit);
         }
     }
 
@@ -48,7 +48,7 @@ public record LayeredView(
     @Override
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
         try (QueryEvaluation evaluation = evaluation(after, head(), false)) {
-        return evaluation == null ? 0 : evaluation.balance(tag, taken, returned);
+            return evaluation == null ? 0 : evaluation.balance(tag, taken, returned);
         }
     }
 

@@ -6,6 +6,7 @@ import io.kestrel.index.encoding.TypeFilter;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.query.Cursor.Walk;
+import io.kestrel.index.rocks.IndexStore.Seeker;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import io.kestrel.index.rocks.IndexStore.Seeker;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one question about one range, which is not empty, by turning its query into counts or cursors. */

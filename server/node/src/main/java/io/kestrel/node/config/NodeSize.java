@@ -32,7 +32,10 @@ public record NodeSize(
     public static NodeSize of(long heapBytes, int cores) {
         IndexOptions index = IndexOptions.DEFAULT
                 .withMemoryBytes(indexHeapBytes(heapBytes))
-                .withCacheBytes(heapBytes < 256 * MIB ? heapBytes / 12 : Math.min(heapBytes / 5, Math.max(800L * MIB, heapBytes / 8)))
+                .withCacheBytes(
+                        heapBytes < 256 * MIB
+                                ? heapBytes / 12
+                                : Math.min(heapBytes / 5, Math.max(800L * MIB, heapBytes / 8)))
                 .withThreads(Math.clamp(cores / 4, 1, 3));
         // A small node shares its machine with many others, and must cost next to nothing when idle.
         LogOptions log = heapBytes < 128 * MIB

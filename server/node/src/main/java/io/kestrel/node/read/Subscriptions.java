@@ -199,7 +199,9 @@ public final class Subscriptions implements AutoCloseable {
 
     private static long[] union(List<Vertex<Subscriber>> ends, long after) {
         if (ends.size() == 1) return ends.getFirst().matchesAfter(after);
-        long[] all = ends.stream().flatMapToLong(end -> Arrays.stream(end.matchesAfter(after))).toArray();
+        long[] all = ends.stream()
+                .flatMapToLong(end -> Arrays.stream(end.matchesAfter(after)))
+                .toArray();
         Arrays.sort(all);
         int size = 0;
         for (long position : all) {
@@ -210,7 +212,9 @@ public final class Subscriptions implements AutoCloseable {
 
     /** Of one that is waiting. Each whole round that it has sat through gave it all of its matches. */
     private long deliveredThrough(Subscriber subscriber) {
-        return rounds > subscriber.enteredAfterRound ? Math.max(subscriber.through, lastRoundThrough) : subscriber.through;
+        return rounds > subscriber.enteredAfterRound
+                ? Math.max(subscriber.through, lastRoundThrough)
+                : subscriber.through;
     }
 
     private void wake(Subscriber subscriber) {

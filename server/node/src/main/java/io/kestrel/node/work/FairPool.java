@@ -70,7 +70,8 @@ public final class FairPool implements AutoCloseable {
 
         this.usualThreads = threads;
         this.threadsForOneClient = Math.max(1, threads / 2);
-        this.newThreads = Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory();
+        this.newThreads =
+                Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory();
         this.longWalks = new LongWalks(Math.max(1, threads / 4), MOST_LONG_WALKS_PER_THREAD * threads);
         this.diskWaitOfThisThread = diskWaitOfThisThread;
         this.spareThreads = new SpareThreads(name, this::hasBacklog, this::keepSpareThreads);
@@ -224,7 +225,9 @@ public final class FairPool implements AutoCloseable {
             T result;
             try (walk) {
                 if (caller.nanosLeft() <= 0) throw Unavailable.overloaded();
-                result = client.id == STREAMS ? task.work().get() : TimeLimit.until(caller.deadlineNanos(), walk::pause, task.work());
+                result = client.id == STREAMS
+                        ? task.work().get()
+                        : TimeLimit.until(caller.deadlineNanos(), walk::pause, task.work());
             }
             task.result().complete(result);
         } catch (RuntimeException failure) {
