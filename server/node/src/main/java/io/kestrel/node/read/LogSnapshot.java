@@ -62,8 +62,13 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                 page.events(), page.truncated() ? page.events().getLast().position() : Position.of(searchedThrough));
     }
 
+    /** Gives up as soon as the walk turns out long, since it is on a thread that every stream shares. */
     private Matches quickly(Selection selection, Subscription.PageGate gate) {
-        return gate.read(() -> TimeLimit.until(System.nanoTime() + QUICK_NANOS, () -> reader().select(selection)));
+        Runnable giveUp = () -> {
+            throw new OutOfTimeException();
+        };
+        return gate.read(
+                () -> TimeLimit.until(System.nanoTime() + QUICK_NANOS, giveUp, () -> reader().select(selection)));
     }
 
     private Page search(Selection selection, Subscription.PageGate gate, long mostNanos) {

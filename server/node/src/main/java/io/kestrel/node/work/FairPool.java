@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FairPool implements AutoCloseable {
     private static final long STREAMS = Long.MIN_VALUE;
-    private static final int MOST_LONG_WALKS_PER_THREAD = 16;
+    /** With many more, each would be so slow that none met its deadline. */
+    private static final int LONG_WALKS_PER_CORE = 16;
+
     private static final int MOST_SPARE_THREADS_PER_THREAD = 15;
     private static final int MOST_SPINS = 400;
 
@@ -36,6 +38,7 @@ public final class FairPool implements AutoCloseable {
     private final Failures failures;
     private final LoadShedder shedder = new LoadShedder();
     private final int threadsForOneClient;
+    private final int coresForLongWalks;
     private final int usualThreads;
     private final ThreadFactory newThreads;
     private final Supplier<DiskWait> diskWaitOfThisThread;
@@ -69,10 +72,11 @@ public final class FairPool implements AutoCloseable {
         this.failures = failures;
 
         this.usualThreads = threads;
+        this.coresForLongWalks = Math.max(1, threads / 4);
         this.threadsForOneClient = Math.max(1, threads / 2);
         this.newThreads =
                 Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory();
-        this.longWalks = new LongWalks(Math.max(1, threads / 4), MOST_LONG_WALKS_PER_THREAD * threads);
+        this.longWalks = new LongWalks(coresForLongWalks, LONG_WALKS_PER_CORE * coresForLongWalks);
         this.diskWaitOfThisThread = diskWaitOfThisThread;
         this.spareThreads = new SpareThreads(name, this::hasBacklog, this::keepSpareThreads);
         keepSpareThreads(0);
@@ -211,7 +215,8 @@ public final class FairPool implements AutoCloseable {
     }
 
     private boolean offerTurn(Client client) {
-        if (client.inTurn || client.tasks.isEmpty() || client.running >= threadsForOneClient) return false;
+        int mostRunning = client.id == STREAMS ? coresForLongWalks : threadsForOneClient;
+        if (client.inTurn || client.tasks.isEmpty() || client.running >= mostRunning) return false;
         client.inTurn = true;
         runnable.addLast(client);
         return true;
