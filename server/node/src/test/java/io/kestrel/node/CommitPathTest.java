@@ -17,13 +17,13 @@ import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
-import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.ScriptedConsensus.Proposal;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
@@ -305,16 +305,20 @@ class CommitPathTest {
     @Test
     void aGreedyClientIsRefusedWhileAModestOneStillGetsIn() throws InterruptedException {
         Event large = Event.of("Upload").withData("x".repeat(1 << 20));
-        List<CompletableFuture<AppendResult>> greedy =
-                Stream.generate(() -> node.send(Append.of(large))).limit(40).toList();
-        assertThat(greedy.getLast().join()).isInstanceOf(Refused.class);
+        MemoryAccount.Group token = new MemoryAccount(256 << 20, 0).newGroup(true);
+        MemoryAccount.Share greedyShare = token.newShare();
+        List<CompletableFuture<AppendResult>> greedy = Stream.generate(
+                        () -> node.send(Append.of(large), Caller.within(1, ScriptedNode.PATIENCE), greedyShare))
+                .limit(40)
+                .toList();
+        assertThat(greedy.getLast()).isCompletedWithValueMatching(Refused.class::isInstance);
 
-        var modest = node.store().append(Group.of(buy("seat:A1", "fan:ada")), Caller.within(2, ScriptedNode.PATIENCE));
+        var modest = node.send(buy("seat:A1", "fan:ada"), Caller.within(2, ScriptedNode.PATIENCE), token.newShare());
         // A read of everything would be cut short by the uploads before it.
         while (node.read(Selection.count(Query.tagged("seat:A1"))).first().count() == 0)
             consensus.commit(consensus.nextProposal().batch());
 
-        assertThat(modest.join()).hasOnlyElementsOfType(Committed.class);
+        assertThat(modest.join()).isInstanceOf(Committed.class);
     }
 
     @Test

@@ -9,11 +9,9 @@ import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
-import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
-import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
@@ -70,13 +68,10 @@ class LargeAppendsAcrossTermsTest {
         return answer instanceof Committed || answer instanceof Conflict;
     }
 
-    /** As the gateway does. */
     private static CompletableFuture<AppendResult> sendCharged(ScriptedNode node, Append append, Duration timeout) {
-        Charge charge = node.store().memory().newGroup(true).newShare().open();
-        charge.resize(POSTER.size());
-        return node.store()
-                .append(Group.of(append), Caller.within(1, timeout).holding(charge))
-                .whenComplete((_, _) -> charge.release())
-                .thenApply(List::getFirst);
+        return node.send(
+                append,
+                Caller.within(1, timeout),
+                node.store().memory().newGroup(true).newShare());
     }
 }

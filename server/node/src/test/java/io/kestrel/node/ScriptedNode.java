@@ -15,10 +15,13 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.work.Unavailable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +73,17 @@ final class ScriptedNode implements AutoCloseable {
 
     CompletableFuture<AppendResult> send(Append append, Duration timeout) {
         return store().append(Group.of(append), Caller.within(1, timeout)).thenApply(List::getFirst);
+    }
+
+    /** As the gateway sends one: refused if its connection's share has no room, and charged until it is answered. */
+    CompletableFuture<AppendResult> send(Append append, Caller caller, MemoryAccount.Share share) {
+        Charge charge = share.tryCharge(
+                Charge.ofRequest(append.events().getFirst().data().size(), 0));
+        if (charge == null)
+            return CompletableFuture.completedFuture(Unavailable.overloaded().asRefusal());
+        return store().append(Group.of(append), caller.holding(charge))
+                .whenComplete((_, _) -> charge.release())
+                .thenApply(List::getFirst);
     }
 
     Committed commit(Append append) {

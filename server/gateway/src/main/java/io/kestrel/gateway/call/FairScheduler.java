@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Shares one event loop among the connections that have work waiting. They take short turns, and the loop goes back to its
@@ -25,19 +26,21 @@ public final class FairScheduler {
 
     private final EventExecutor loop;
     private final Queue<Lane> lanes = new ArrayDeque<>();
-    private final LoadShedder shedder = new LoadShedder();
+    private final LoadShedder shedder;
     private final Runnable shift = this::shift;
     private boolean due;
     private long dueSinceNanos;
 
-    private FairScheduler(EventExecutor loop) {
+    private FairScheduler(EventExecutor loop, LoadShedder shedder) {
         this.loop = loop;
+        this.shedder = shedder;
     }
 
     /** To be called on that loop. */
-    public static FairScheduler of(EventExecutor loop) {
+    public static FairScheduler of(EventExecutor loop, Supplier<LoadShedder> newShedder) {
         // A warm-up runs channels with loops of their own on this thread.
-        if (!OF_THIS_LOOP.isSet() || !OF_THIS_LOOP.get().loop.equals(loop)) OF_THIS_LOOP.set(new FairScheduler(loop));
+        if (!OF_THIS_LOOP.isSet() || !OF_THIS_LOOP.get().loop.equals(loop))
+            OF_THIS_LOOP.set(new FairScheduler(loop, newShedder.get()));
         return OF_THIS_LOOP.get();
     }
 

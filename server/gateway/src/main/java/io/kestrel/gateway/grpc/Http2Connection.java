@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 
 import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.FairScheduler;
+import io.kestrel.node.admission.LoadShedder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -86,7 +87,7 @@ final class Http2Connection extends ByteToMessageDecoder {
         this.channel = channel;
         this.client = client;
         this.onCall = onCall;
-        this.lane = FairScheduler.of(channel.eventLoop()).newLane();
+        this.lane = FairScheduler.of(channel.eventLoop(), LoadShedder::new).newLane();
         this.writer = new Http2Writer(channel);
     }
 

@@ -10,6 +10,7 @@ import io.kestrel.gateway.call.FairScheduler;
 import io.kestrel.gateway.call.Transport;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.LoadShedder;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -64,7 +65,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.router = router;
         this.accessControl = accessControl;
         this.client = client;
-        this.lane = FairScheduler.of(channel.eventLoop()).newLane();
+        this.lane = FairScheduler.of(channel.eventLoop(), LoadShedder::forConnectionPools)
+                .newLane();
         this.headMeter = new HeadMeter(client::requests);
     }
 
@@ -177,8 +179,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         long unreadNanos = Transport.sinceArrival(channel).toNanos();
         long stamp = lane.shedder().onArrival(nowNanos) - (pipelined ? 0 : unreadNanos);
         lane.add(() -> {
-            boolean shed = lane.othersWaiting() >= LEAST_QUEUE_TO_SHED
-                    && lane.shedder().sheds(stamp);
+            boolean shed = lane.shedder().sheds(stamp) && lane.othersWaiting() >= LEAST_QUEUE_TO_SHED;
             if (channel.isActive()) serve(next, Duration.ofNanos(unreadNanos + System.nanoTime() - nowNanos), shed);
             else next.release();
             return false;

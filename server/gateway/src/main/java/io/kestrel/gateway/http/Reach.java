@@ -27,6 +27,12 @@ record Reach(boolean fresh, Position atLeast) {
         };
     }
 
+    /** Null if it asks for both. */
+    @Nullable
+    Consistency single() {
+        return !fresh ? Consistency.atLeast(atLeast) : atLeast.equals(Position.START) ? Consistency.FRESH : null;
+    }
+
     <T> T satisfy(Function<Consistency, T> ask, Function<T, Position> headOf) {
         if (fresh) {
             T answer = ask.apply(Consistency.FRESH);

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -97,6 +98,16 @@ final class Response {
     }
 
     /** Moves from the node's threads, which must do no encoding, to the connection's. */
+    <T> void when(CompletableFuture<T> outcome, Consumer<T> answer, Consumer<RuntimeException> onFailure) {
+        outcome.whenCompleteAsync(
+                (result, failure) -> {
+                    if (failure == null) answer.accept(result);
+                    else onFailure.accept(AdmissionControl.explain(failure));
+                },
+                channel.eventLoop());
+    }
+
+    /** For an outcome that never fails. */
     <T> void when(CompletableFuture<T> outcome, Consumer<T> answer) {
         outcome.thenAcceptAsync(answer, channel.eventLoop());
     }

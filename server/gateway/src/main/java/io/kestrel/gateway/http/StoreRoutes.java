@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 
 /** The routes that append and read. */
 final class StoreRoutes {
@@ -33,11 +34,13 @@ final class StoreRoutes {
                         .nonBlocking(),
                 Route.post("/v1/abandon", StoreRoutes::abandon).needing(Grant.APPEND),
                 Route.post("/v1/read", (request, call, response) -> read(request.json(FromJson::read), call, response))
-                        .needing(Grant.READ),
+                        .needing(Grant.READ)
+                        .nonBlocking(),
                 Route.post(
                                 "/v1/count",
                                 (request, call, response) -> read(request.json(FromJson::count), call, response))
-                        .needing(Grant.READ),
+                        .needing(Grant.READ)
+                        .nonBlocking(),
                 Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
                 Route.get("/v1/subscribe", EventStream::serve, "after", "query", "progress"));
     }
@@ -89,17 +92,45 @@ final class StoreRoutes {
         List<Selection> selections = read.selections();
         if (read.several()) Limits.validate(new Read(selections, Consistency.ANY));
         else Limits.validate(selections.getFirst().query());
-        Snapshot snapshot = read.reach().satisfy(call::snapshot, Snapshot::head);
-        Iterator<Matches> counts = count(call, selections, snapshot.head()).iterator();
+        Consistency consistency = read.reach().single();
+        if (consistency == null || selections.stream().anyMatch(each -> each.mode() != Selection.Mode.COUNT)) {
+            response.paceBy(call);
+            call.start(() -> stream(read, call, response), shed -> HttpAnswers.sendFailure(response, shed));
+            return;
+        }
+        // Counts have a short answer, so they need no thread to pace it.
+        response.when(
+                call.submit(new Read(selections, consistency)),
+                result -> {
+                    Iterator<Matches> counts = result.matches().iterator();
+                    send(
+                            read,
+                            result.head(),
+                            response,
+                            (_, out) -> out.field("count", counts.next().count()));
+                },
+                failure -> HttpAnswers.sendFailure(response, failure));
+    }
+
+    private static void stream(FromJson.ReadRequest read, Call call, Response response) {
+        try {
+            Snapshot snapshot = read.reach().satisfy(call::snapshot, Snapshot::head);
+            Iterator<Matches> counts =
+                    count(call, read.selections(), snapshot.head()).iterator();
+            send(read, snapshot.head(), response, (each, out) -> select(call, snapshot, each, counts, out));
+        } catch (RuntimeException e) {
+            HttpAnswers.sendFailure(response, e);
+        }
+    }
+
+    private static void send(
+            FromJson.ReadRequest read, Position head, Response response, BiConsumer<Selection, JsonOut> result) {
+        List<Selection> selections = read.selections();
         response.json(out -> out.object(() -> {
-            if (read.several()) {
-                out.name("results")
-                        .array(() -> selections.forEach(
-                                each -> out.object(() -> select(call, snapshot, each, counts, out))));
-            } else {
-                select(call, snapshot, selections.getFirst(), counts, out);
-            }
-            out.field("head", snapshot.head());
+            if (read.several())
+                out.name("results").array(() -> selections.forEach(each -> out.object(() -> result.accept(each, out))));
+            else result.accept(selections.getFirst(), out);
+            out.field("head", head);
         }));
     }
 

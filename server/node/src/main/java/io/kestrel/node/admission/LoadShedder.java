@@ -4,18 +4,38 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which work in a queue has waited too long. A burst may wait a second. Work that waits longer shows an overload,
- * and from then on the queue is kept short, until nothing has been shed for a second. See journal/overload.md.
+ * and from then on waits are held to a target, until nothing has been shed for a second. See journal/overload.md.
  *
  * <p>Its clock runs only while work arrives. So a burst with nothing behind it is served however long that takes, and a
  * pause of the process counts as half a second. It is not safe for several threads.
  */
 public final class LoadShedder {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long OVERLOADED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final long targetNanos;
+    private final boolean shedsStandingQueue;
     private long lastArrivalNanos;
     private long clockNanos = BURST_NANOS;
     private long lastShedNanos;
+    private long lastShortWaitNanos = clockNanos;
+
+    /** For clients that can send their whole backlog. A queue that stands is then only a bulk loader's window. */
+    public LoadShedder() {
+        this(TimeUnit.MILLISECONDS.toNanos(100), false);
+    }
+
+    private LoadShedder(long targetNanos, boolean shedsStandingQueue) {
+        this.targetNanos = targetNanos;
+        this.shedsStandingQueue = shedsStandingQueue;
+    }
+
+    /**
+     * For clients with one request to a connection. Their backlog waits out of sight, for a free connection, and drains only
+     * if answers are quick. So a second in which no wait meets the target is an overload too.
+     */
+    public static LoadShedder forConnectionPools() {
+        return new LoadShedder(TimeUnit.MILLISECONDS.toNanos(20), true);
+    }
 
     /** Work has arrived. Returns the stamp to show to {@link #sheds} when its turn comes. */
     public long onArrival(long nowNanos) {
@@ -25,9 +45,15 @@ public final class LoadShedder {
     }
 
     public boolean sheds(long stamp) {
-        boolean overloaded = clockNanos - lastShedNanos < BURST_NANOS;
-        if (clockNanos - stamp <= (overloaded ? OVERLOADED_NANOS : BURST_NANOS)) return false;
-        lastShedNanos = clockNanos;
-        return true;
+        long waitedNanos = clockNanos - stamp;
+        if (waitedNanos <= targetNanos) {
+            lastShortWaitNanos = clockNanos;
+            return false;
+        }
+        boolean overloaded = waitedNanos > BURST_NANOS
+                || clockNanos - lastShedNanos < BURST_NANOS
+                || (shedsStandingQueue && clockNanos - lastShortWaitNanos > BURST_NANOS);
+        if (overloaded) lastShedNanos = clockNanos;
+        return overloaded;
     }
 }

@@ -13,7 +13,7 @@ class LoadShedderTest {
 
     private record Waiting(long stamp, long arrivalMillis) {}
 
-    private final LoadShedder shedder = new LoadShedder();
+    private LoadShedder shedder = new LoadShedder();
     private final Queue<Waiting> queue = new ArrayDeque<>();
     private long nowMillis;
     private int taken;
@@ -50,6 +50,19 @@ class LoadShedderTest {
         offer(1, 1_000);
 
         assertThat(refused).isZero();
+    }
+
+    @Test
+    void aQueueThatStandsIsShedOnlyWhereItHidesAnother() {
+        offer(2 * CAPACITY, 200);
+        offer(CAPACITY, 5_000);
+        assertThat(refused).isZero();
+
+        offer(0, 1_000);
+        shedder = LoadShedder.forConnectionPools();
+        offer(2 * CAPACITY, 200);
+        offer(CAPACITY, 1_500);
+        assertThat(lastWaitMillis).isLessThanOrEqualTo(20);
     }
 
     @Test
