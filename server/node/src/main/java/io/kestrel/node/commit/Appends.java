@@ -71,7 +71,7 @@ public final class Appends implements AutoCloseable {
                 state.indexed(), state.applied(), readIndex, workers.resolves(), workers.failures(), commitLoop);
 
         this.largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
-        Forwarder forwarder = new Forwarder(consensus, network, workers.deadlines(), memory.newGroup(true));
+        Forwarder forwarder = new Forwarder(consensus, network, workers, memory.newGroup(true));
         this.precheck =
                 new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.

@@ -16,13 +16,16 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;
 import io.kestrel.model.RuleChange;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.RuleWire;
@@ -51,15 +54,17 @@ final class Forwarder {
     private final Consensus consensus;
     private final PeerNetwork network;
     private final Deadlines deadlines;
+    private final FairPool pool;
 
     /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
     private final long clientSalt = ThreadLocalRandom.current().nextLong();
 
-    Forwarder(Consensus consensus, PeerNetwork network, Deadlines deadlines, MemoryAccount.Group forwarded) {
+    Forwarder(Consensus consensus, PeerNetwork network, Workers workers, MemoryAccount.Group forwarded) {
         this.shares = Stream.generate(forwarded::newShare).limit(SHARES).toList();
         this.consensus = consensus;
         this.network = network;
-        this.deadlines = deadlines;
+        this.deadlines = workers.deadlines();
+        this.pool = workers.resolves();
     }
 
     void forward(PendingAppend pending) {
@@ -78,7 +83,11 @@ final class Forwarder {
         network.call(upstream.peerAddress(), service, request, Duration.ofNanos(Math.max(1, nanosLeft)))
                 .thenApply(Forwarder::decodeAnswers)
                 .whenComplete((answers, failure) -> {
-                    if (failure == null) pending.complete(answers);
+                    if (failure == null)
+                        pending.complete(
+                                answers.size() == 1 && answers.getFirst() instanceof AppendResult.Refused all
+                                        ? pending.group.answerAll(all)
+                                        : answers);
                     else if (PeerCallException.mayHaveArrived(failure)) pending.giveUp(Unavailable.leaderChanged());
                     else
                         pending.complete(
@@ -87,7 +96,7 @@ final class Forwarder {
         deadlines.watch(new LeaderWatch(pending, term));
     }
 
-    /** The receiving side. */
+    /** The receiving side. A request waits in the fair queue, undecoded, and not in the socket, where it could not be shed. */
     void serve(int service, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
         network.serve(service, request -> {
             ByteBuffer in = ByteBuffer.wrap(request);
@@ -95,22 +104,36 @@ final class Forwarder {
             Charge charge = shares.get(Math.floorMod(client, SHARES)).open();
             Caller caller =
                     Caller.within(client, Duration.ofNanos(in.getLong())).holding(charge);
-            try {
-                PendingAppend pending = in.get() == GROUP
-                        ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
-                        : new PendingAppend(RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in)), caller);
-                int bytes = request.length - HEADER_BYTES;
-                if (!HeapLimits.hasRoomFor(bytes)) pending.giveUp(HeapLimits.tooSmall());
-                else if (!charge.tryGrow(Charge.ofRequest(bytes, fieldsOf(pending.group))))
-                    pending.giveUp(Unavailable.overloaded());
-                CompletableFuture<List<AppendResult>> answered =
-                        pending.isAnswered() ? pending.answer : appendHere.apply(pending);
-                return answered.whenComplete((_, _) -> charge.release())
-                        .thenApply(answers -> ToWire.groupResult(answers).toByteArray());
-            } catch (InvalidProtocolBufferException malformed) {
-                return CompletableFuture.failedFuture(malformed);
-            }
+            CompletableFuture<List<AppendResult>> answered;
+            if (!HeapLimits.hasRoomFor(request.length - HEADER_BYTES)) answered = refuse(HeapLimits.tooSmall());
+            else if (!charge.tryGrow(Charge.ofRequest(request.length, 0))) answered = refuse(Unavailable.overloaded());
+            else
+                answered = pool.submit(caller, () -> in)
+                        .handle((_, shed) ->
+                                shed == null ? accept(in, caller, appendHere) : refuse(Unavailable.overloaded()))
+                        .thenCompose(Function.identity());
+            return answered.whenComplete((_, _) -> charge.release())
+                    .thenApply(answers -> ToWire.groupResult(answers).toByteArray());
         });
+    }
+
+    private static CompletableFuture<List<AppendResult>> accept(
+            ByteBuffer in, Caller caller, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
+        try {
+            PendingAppend pending = in.get() == GROUP
+                    ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
+                    : new PendingAppend(RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in)), caller);
+            return caller.charge().tryGrow(Charge.ofRequest(0, fieldsOf(pending.group)))
+                    ? appendHere.apply(pending)
+                    : refuse(Unavailable.overloaded());
+        } catch (InvalidProtocolBufferException malformed) {
+            return CompletableFuture.failedFuture(malformed);
+        }
+    }
+
+    /** One refusal stands for every member. */
+    private static CompletableFuture<List<AppendResult>> refuse(UnavailableException why) {
+        return CompletableFuture.completedFuture(List.of(why.asRefusal()));
     }
 
     private static long fieldsOf(Group group) {
