@@ -170,17 +170,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(waiting.isEmpty());
         if (next == null) return;
         answering = true;
-        if (isSpared(next.head())) {
-            serve(next, Duration.ZERO, false);
-            return;
-        }
+
         // A busy loop is late to its sockets too, so a wait begins when the kernel has the request.
         long nowNanos = System.nanoTime();
         long unreadNanos = Transport.sinceArrival(channel).toNanos();
         long stamp = lane.shedder().onArrival(nowNanos) - (pipelined ? 0 : unreadNanos);
         lane.add(() -> {
-            boolean shed = lane.shedder().sheds(stamp) && lane.othersWaiting() >= LEAST_QUEUE_TO_SHED;
-            if (channel.isActive()) serve(next, Duration.ofNanos(unreadNanos + System.nanoTime() - nowNanos), shed);
+            boolean spared = isSpared(next.head());
+            boolean shed = !spared && lane.shedder().sheds(stamp) && lane.othersWaiting() >= LEAST_QUEUE_TO_SHED;
+            if (channel.isActive())
+                serve(next, Duration.ofNanos(spared ? 0 : unreadNanos + System.nanoTime() - nowNanos), shed);
             else next.release();
             return false;
         });
@@ -236,7 +235,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         answering = false;
-        // Not inline: a long run of pipelined requests that are all turned away would recurse.
-        if (!waiting.isEmpty()) channel.eventLoop().execute(() -> serveNext(true));
+        serveNext(true);
     }
 }
