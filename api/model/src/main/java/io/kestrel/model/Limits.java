@@ -39,6 +39,9 @@ public final class Limits {
     /** In a cluster. Every node holds them in memory. */
     public static final int RULES = 100_000;
 
+    /** A name is sought among all of an event's tags, so an event with many counts as several. */
+    private static final int TAGS_PER_COMPARISON = 4;
+
     private static final Pattern RULE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]*");
 
     private int events;
@@ -182,7 +185,10 @@ public final class Limits {
         int namesBefore = queryNames;
         add("taken", limit.taken());
         if (!limit.returned().items().isEmpty()) add("returned", limit.returned());
-        limitComparisons += (long) (queryNames - namesBefore + 1) * appended.size();
+        long weight = 0;
+        for (int i = 0; i < appended.size(); i++)
+            weight += Math.max(1, appended.get(i).tags().size() / TAGS_PER_COMPARISON);
+        limitComparisons += (queryNames - namesBefore + 1) * weight;
         if (limitComparisons > LIMIT_COMPARISONS) {
             throw tooLarge("", "the request's limits name too many types and tags for so many events; split it");
         }

@@ -39,6 +39,15 @@ class LimitsTest {
     }
 
     @Test
+    void anEventWithManyTagsCountsAsSeveralAgainstTheNamesOfALimit() {
+        Limit wide = Limit.atMost(1, Query.of(new Query.Item(names(9999), List.of())));
+        String type = names(1).get(0);
+
+        assertLimit(100, "limits[0]", n -> Append.of(Collections.nCopies(n, Event.of(type, names(4), Data.EMPTY))).within(wide));
+        assertLimit(6, "limits[0]", n -> Append.of(Collections.nCopies(n, Event.of(type, names(64), Data.EMPTY))).within(wide));
+    }
+
+    @Test
     void textIsMeasuredInBytes() {
         assertLimit(512, "events[0].tags[1]", n -> Append.of(Event.of("A", "a", "é".repeat(n))));
         assertLimit(341, "events[0].type", n -> Append.of(Event.of("€".repeat(n))));

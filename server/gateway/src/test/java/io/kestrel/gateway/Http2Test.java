@@ -2,10 +2,12 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
@@ -22,10 +24,12 @@ import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,6 +90,48 @@ class Http2Test extends GatewayTest {
             assertThat(restingValue(sentMegabytes))
                     .as("no more than the kernel holds")
                     .isLessThan(100);
+            assertServes();
+        }
+    }
+
+    @Test
+    void aMessageThatIsOnlyAnnouncedAllocatesLittle() throws Exception {
+        int calls = 1000;
+        int announcedBytes = 4 << 20;
+        byte[] prefix = ByteBuffer.allocate(5).put((byte) 0).putInt(announcedBytes).array();
+        var out = new Frames().setting(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0);
+        for (int stream = 1; stream < 2 * calls; stream += 2) {
+            out.call(stream, "Read")
+                    .add(Http2FrameTypes.DATA, 0, stream, prefix)
+                    .add(Http2FrameTypes.RST_STREAM, 0, stream, new byte[] {0, 0, 0, 8});
+        }
+        out.add(Http2FrameTypes.PING, 0, 0, new byte[8]);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+        long before = threads.getTotalThreadAllocatedBytes();
+        try (Socket socket = open()) {
+            out.sendTo(socket);
+            for (Frame frame = next(socket); frame.type() != Http2FrameTypes.PING; ) frame = next(socket);
+        }
+
+        assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan((long) calls * announcedBytes / 10);
+    }
+
+    @Test
+    void listsOfRulesThatAreNeverReadStayWithinTheAccount() throws Exception {
+        int calls = 500;
+        store.rules = Collections.nCopies(250, Rule.onTag("long", "x".repeat(1000), 1, "SeatSold"));
+        var out = new Frames().setting(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE, 0);
+        for (int stream = 1; stream < 2 * calls; stream += 2)
+            out.call(stream, "ListRules").add(Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream, prefixed(new byte[0]));
+
+        try (Socket socket = open()) {
+            out.sendTo(socket);
+            for (int answered = 0; answered < calls; ) {
+                if (next(socket).type() == Http2FrameTypes.HEADERS) answered++;
+            }
+
+            assertThat(gateway.bytesInFlight()).isLessThan(BUDGET_BYTES / 2);
             assertServes();
         }
     }

@@ -66,6 +66,7 @@ final class MemoryStore implements EventStore, Administration {
     final Queue<AppendResult> nextAnswers = new ConcurrentLinkedQueue<>();
 
     volatile long readNanos;
+    volatile List<Rule> rules = List.of();
     final List<RuleChange> ruleChanges = new CopyOnWriteArrayList<>();
     volatile boolean ready = true;
     final AtomicInteger stalledThreads = new AtomicInteger();
@@ -157,7 +158,7 @@ final class MemoryStore implements EventStore, Administration {
 
     @Override
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
-        return snapshot(consistency, caller).thenApply(snapshot -> new RuleList(snapshot.head(), List.of(), false));
+        return snapshot(consistency, caller).thenApply(snapshot -> new RuleList(snapshot.head(), rules, false));
     }
 
     @Override

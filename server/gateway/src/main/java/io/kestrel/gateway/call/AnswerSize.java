@@ -5,16 +5,19 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleList;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.admission.Charge;
 import java.util.List;
 
-/** What the events in an answer hold. */
+/** What the events or rules in an answer hold. */
 public final class AnswerSize {
     /** As read from the log, and as encoded for the client. */
     static final int COPIES = 2;
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
+    private static final int RULE_OVERHEAD_BYTES = 128;
 
     private AnswerSize() {}
 
@@ -48,6 +51,16 @@ public final class AnswerSize {
                                         List.of(), conflict.missed().head(), true))
                         : (AppendResult) answer)
                 .toList();
+    }
+
+    static long of(RuleList page) {
+        long bytes = 0;
+        for (Rule rule : page.rules()) {
+            bytes += RULE_OVERHEAD_BYTES + rule.name().length() + Limits.utf8Bytes("tag", rule.tag());
+            for (String type : rule.taken()) bytes += Limits.utf8Bytes("taken", type);
+            for (String type : rule.returned()) bytes += Limits.utf8Bytes("returned", type);
+        }
+        return bytes;
     }
 
     static long of(List<StoredEvent> events) {

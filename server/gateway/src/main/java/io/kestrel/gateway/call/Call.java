@@ -66,6 +66,7 @@ public final class Call {
     private volatile @Nullable Thread thread;
     private volatile boolean cutOff;
     private volatile boolean awaitingRoom;
+    private long largestRulePageBytes;
 
     /** Takes each page of a long read, of which any may be empty. Only the last can be {@code truncated}, by the limit of the selection. */
     public interface PageSink {
@@ -188,7 +189,12 @@ public final class Call {
     }
 
     public RuleList rules(String afterName, Consistency consistency) {
-        return admission.store().rules(afterName, consistency, caller).join();
+        RuleList page = admission.store().rules(afterName, consistency, caller).join();
+        // A call holds one page at a time, so it pays for its largest.
+        long bytes = AnswerSize.of(page);
+        if (!AnswerSize.tryCharge(caller.charge(), bytes - largestRulePageBytes)) throw AdmissionControl.overloaded();
+        largestRulePageBytes = Math.max(largestRulePageBytes, bytes);
+        return page;
     }
 
     public Position changeRule(Administration admin, RuleChange change) {

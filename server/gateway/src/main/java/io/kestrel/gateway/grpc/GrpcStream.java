@@ -23,8 +23,10 @@ final class GrpcStream {
     /** Each message is preceded by a flag for compression and by its length. */
     static final int PREFIX_BYTES = 5;
 
+    /** What an unsent message holds besides its bytes. */
+    static final int MESSAGE_BYTES = 64;
+
     private static final int READY_BELOW_BYTES = 8 << 10;
-    private static final int MESSAGE_BYTES = 64;
     private static final int FRAMES_PER_TURN = 4;
 
     /** What a method does with its call. */

@@ -9,6 +9,7 @@ import io.kestrel.protocol.CallErrors;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class MessageReader {
     private static final int LARGEST_MESSAGE_BYTES =
             Math.min(CallErrors.MAX_MESSAGE_BYTES, HeapLimits.LARGEST_MESSAGE_BYTES);
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
+    private static final int FIRST_ARRAY_BYTES = 16 << 10;
+    /** So steep that a message is seldom copied, and what is copied is small. */
+    private static final int GROWTH = 32;
 
     /** Sees a message that is not kept. */
     interface Skipper {
@@ -44,6 +48,7 @@ final class MessageReader {
     // The message that is arriving.
     private long prefix;
     private int prefixBytes;
+    private int keptBytes;
     private int missingBytes;
     private @Nullable Message arriving;
     private Skipper skipper = Skipper.IGNORE;
@@ -68,7 +73,7 @@ final class MessageReader {
             int count = Math.min(data.readableBytes(), missingBytes);
             Message message = arriving;
             if (message == null) skipper.skip(data.readSlice(count), count == missingBytes);
-            else data.readBytes(message.bytes(), message.bytes().length - missingBytes, count);
+            else message = keep(message, data, count);
             missingBytes -= count;
             if (missingBytes > 0) return;
             prefix = 0;
@@ -106,10 +111,24 @@ final class MessageReader {
         if (length > LARGEST_MESSAGE_BYTES) return failAsTooLarge(length);
         missingBytes = (int) length;
         Charge charge = share.tryCharge(length + MESSAGE_OVERHEAD_BYTES);
-        if (charge != null) arriving = new Message(new byte[missingBytes], flag == 1, charge);
+        keptBytes = 0;
+        if (charge != null)
+            arriving = new Message(new byte[Math.min(missingBytes, FIRST_ARRAY_BYTES)], flag == 1, charge);
         else if (flag == 0 && waiting.isEmpty()) skipper = listener.onNoRoom(missingBytes);
         else stream.close(NO_ROOM);
         return !closed;
+    }
+
+    /** The array grows as the bytes come, or five bytes could make the event loop clear megabytes. */
+    private Message keep(Message message, ByteBuf data, int count) {
+        if (keptBytes + count > message.bytes().length) {
+            int length = (int) Math.min(keptBytes + missingBytes, (long) GROWTH * (keptBytes + count));
+            message = new Message(Arrays.copyOf(message.bytes(), length), message.compressed(), message.charge());
+            arriving = message;
+        }
+        data.readBytes(message.bytes(), keptBytes, count);
+        keptBytes += count;
+        return message;
     }
 
     private void onWhole(Message message) {

@@ -112,7 +112,7 @@ final class ReflectionService {
                 byte[] answer = answer(RequestParser.parse(
                                 ServerReflectionRequest.getDefaultInstance(), message, 0, message.length, charge))
                         .toByteArray();
-                if (!unsent.tryGrow(answer.length)) throw AdmissionControl.overloaded();
+                if (!unsent.tryGrow(GrpcStream.MESSAGE_BYTES + answer.length)) throw AdmissionControl.overloaded();
                 stream.send(new Encoded(answer, answer.length));
             } catch (InvalidRequestException | UnavailableException e) {
                 stream.close(GrpcServer.toStatus(e));
