@@ -96,3 +96,13 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Status advised `vouch` beside a wiped voter, where it could not help. `RejoinTest.aForgetfulNodeAndAStaleOneElectNobody`
 - Two builds with different messages both declared protocol 1, and a rolling upgrade between them stopped commits. `VersionsTest`, `RollingUpgradeTest`
 - A mangled message gave a voter a floor that no log reaches, and it never voted again. Found before release. `MessageFuzzTest`
+- `decide` said Declined for a keyed order whose earlier attempt then committed. A "no" now abandons the key. `DecideTest.aNoStopsAnEarlierAttemptThatIsStillOnItsWay`
+- `decide` answered a key that had committed other events with Accepted. `DecideTest.aKeyThatCommittedOtherEventsIsNoSuccessWhetherTheDecisionSaysYesOrNo`
+- A refund and a sale in one decision were Declined at the limit. `DecideTest.aSwapAtTheLimitPasses`
+- The box office refunded a hold that was never paid. `TicketsOnAClusterTest.eachStepOfAnOrderFollowsOnlyTheStepBeforeIt`
+- A barrier that failed while a new member caught up blocked changes of membership for the term. `MembershipScenariosTest.aBarrierThatFailsWhileRaftWaitsForTheNewcomerBlocksNothing`
+- No test needed a follower to confirm the head before it answered Conflict. `LimitsAndRulesTest.aFollowerConfirmsTheHeadBeforeItAnswersConflict`
+- Lists of rules were encoded without asking for room, so a reader who took none of them made a small node exit for want of memory. `Http2Test.listsOfRulesThatAreNeverReadStayWithinTheAccount`
+- A gRPC message's whole array was allocated on its five-byte prefix. Announcing 15 MB and resetting the stream, over and over, held up other clients for 2 s. `Http2Test.aMessageThatIsOnlyAnnouncedAllocatesLittle`
+- Requests for the status skipped the event loop's fair queue, so pipelined ones held up a small node's appends for 7 s. `HttpAppendTest.pipelinedRequestsForTheStatusTakeTurnsWithOtherConnections`
+- The bound on a limit's names times events ignored the events' tags, so appends of 59 KB held up a small node's other clients for 2 s. `LimitsTest.anEventWithManyTagsCountsAsSeveralAgainstTheNamesOfALimit`

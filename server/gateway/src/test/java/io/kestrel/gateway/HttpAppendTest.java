@@ -10,6 +10,11 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
@@ -304,6 +309,39 @@ class HttpAppendTest extends GatewayTest {
         try (Socket socket = rawHttp(append + "GET /% HTTP/1.1\r\n\r\n" + append + "garbage\r\n\r\n")) {
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
                     .containsSubsequence("\"first\":1", "\"url\"", "\"first\":2", "not valid HTTP");
+        }
+    }
+
+    @Test
+    void pipelinedRequestsForTheStatusTakeTurnsWithOtherConnections() throws IOException {
+        int requests = 50; // So few that they arrive in one read.
+        String body = "{\"events\":[{\"type\":\"A\"}]}";
+        String append = "POST /v1/append HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        int loops = GatewayOptions.of(ANY_PORT, ANY_PORT).withEventLoops(2).httpLoops();
+        List<Long> heads = new CopyOnWriteArrayList<>();
+        List<Socket> onEveryLoop = new ArrayList<>();
+        try {
+            for (int i = 0; i < loops; i++) onEveryLoop.add(rawHttp(""));
+            store.onStatus = () -> {
+                if (heads.isEmpty()) onEveryLoop.forEach(socket -> write(socket, append));
+                heads.add(store.head().value());
+                LockSupport.parkNanos(10_000_000);
+            };
+            try (Socket _ = rawHttp("GET /v1/status HTTP/1.1\r\n\r\n".repeat(requests))) {
+                await("every status", () -> heads.size() == requests);
+            }
+        } finally {
+            for (Socket socket : onEveryLoop) socket.close();
+        }
+
+        assertThat(heads.getLast()).as("appends that were served in between").isEqualTo(loops);
+    }
+
+    private static void write(Socket socket, String text) {
+        try {
+            socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

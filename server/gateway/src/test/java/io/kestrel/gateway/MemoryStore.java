@@ -66,6 +66,7 @@ final class MemoryStore implements EventStore, Administration {
     final Queue<AppendResult> nextAnswers = new ConcurrentLinkedQueue<>();
 
     volatile long readNanos;
+    volatile Runnable onStatus = () -> {};
     volatile List<Rule> rules = List.of();
     final List<RuleChange> ruleChanges = new CopyOnWriteArrayList<>();
     volatile boolean ready = true;
@@ -178,6 +179,7 @@ final class MemoryStore implements EventStore, Administration {
 
     @Override
     public NodeStatus status() {
+        onStatus.run();
         NodeStatus.Role role = leader.equals(SELF) ? NodeStatus.Role.LEADER : NodeStatus.Role.FOLLOWER;
         Map<String, Object> details = Map.of("lag", 7L, "disks", List.of(Map.of("full", false, "used", 0.5)));
         return new NodeStatus(
@@ -270,7 +272,7 @@ final class MemoryStore implements EventStore, Administration {
         return CompletableFuture.completedFuture(null);
     }
 
-    private synchronized Position head() {
+    synchronized Position head() {
         return Position.of(log.size());
     }
 
