@@ -106,3 +106,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A gRPC message's whole array was allocated on its five-byte prefix. Announcing 15 MB and resetting the stream, over and over, held up other clients for 2 s. `Http2Test.aMessageThatIsOnlyAnnouncedAllocatesLittle`
 - Requests for the status skipped the event loop's fair queue, so pipelined ones held up a small node's appends for 7 s. `HttpAppendTest.pipelinedRequestsForTheStatusTakeTurnsWithOtherConnections`
 - The bound on a limit's names times events ignored the events' tags, so appends of 59 KB held up a small node's other clients for 2 s. `LimitsTest.anEventWithManyTagsCountsAsSeveralAgainstTheNamesOfALimit`
+- Three appends of 0.8 MB, with 128,000 short tags each, made a leader with 64 MiB of heap exit for want of memory. `OversizedAppendTest.aShortAppendWithMoreTagsThanItsLeaderCanIndexIsRefused`

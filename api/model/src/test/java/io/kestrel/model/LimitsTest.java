@@ -43,8 +43,16 @@ class LimitsTest {
         Limit wide = Limit.atMost(1, Query.of(new Query.Item(names(9999), List.of())));
         String type = names(1).get(0);
 
-        assertLimit(100, "limits[0]", n -> Append.of(Collections.nCopies(n, Event.of(type, names(4), Data.EMPTY))).within(wide));
-        assertLimit(6, "limits[0]", n -> Append.of(Collections.nCopies(n, Event.of(type, names(64), Data.EMPTY))).within(wide));
+        assertLimit(
+                100,
+                "limits[0]",
+                n -> Append.of(Collections.nCopies(n, Event.of(type, names(4), Data.EMPTY)))
+                        .within(wide));
+        assertLimit(
+                6,
+                "limits[0]",
+                n -> Append.of(Collections.nCopies(n, Event.of(type, names(64), Data.EMPTY)))
+                        .within(wide));
     }
 
     @Test

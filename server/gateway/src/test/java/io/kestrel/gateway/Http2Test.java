@@ -98,7 +98,8 @@ class Http2Test extends GatewayTest {
     void aMessageThatIsOnlyAnnouncedAllocatesLittle() throws Exception {
         int calls = 1000;
         int announcedBytes = 4 << 20;
-        byte[] prefix = ByteBuffer.allocate(5).put((byte) 0).putInt(announcedBytes).array();
+        byte[] prefix =
+                ByteBuffer.allocate(5).put((byte) 0).putInt(announcedBytes).array();
         var out = new Frames().setting(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0);
         for (int stream = 1; stream < 2 * calls; stream += 2) {
             out.call(stream, "Read")
@@ -123,7 +124,8 @@ class Http2Test extends GatewayTest {
         store.rules = Collections.nCopies(250, Rule.onTag("long", "x".repeat(1000), 1, "SeatSold"));
         var out = new Frames().setting(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE, 0);
         for (int stream = 1; stream < 2 * calls; stream += 2)
-            out.call(stream, "ListRules").add(Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream, prefixed(new byte[0]));
+            out.call(stream, "ListRules")
+                    .add(Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream, prefixed(new byte[0]));
 
         try (Socket socket = open()) {
             out.sendTo(socket);

@@ -13,6 +13,7 @@ import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +83,26 @@ class OversizedAppendTest extends RealProcessTest {
             channel.shutdownNow();
         }
         assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+    }
+
+    @Test
+    void aShortAppendWithMoreTagsThanItsLeaderCanIndexIsRefused() {
+        assertThat(at(cluster.leader()).tryOnce(withTags(2000)))
+                .isInstanceOfSatisfying(
+                        AppendResult.Refused.class,
+                        refused -> assertThat(refused.reason()).contains("tags", "-Xmx"));
+        committed(at(cluster.leader()).settle(withTags(400)));
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+    }
+
+    private static Append withTags(int events) {
+        return Append.of(IntStream.range(0, events)
+                .mapToObj(event -> Event.of(
+                        "Tagged",
+                        IntStream.range(0, Limits.TAGS_PER_EVENT)
+                                .mapToObj(tag -> Integer.toString(event * Limits.TAGS_PER_EVENT + tag, 36))
+                                .toArray(String[]::new)))
+                .toList());
     }
 
     private static String json(int mebibytes) {

@@ -20,6 +20,9 @@ public final class HeapLimits {
     /** The leader of five holds an append about a dozen times: decoded, encoded, sealed, and twice for each follower. */
     private static final long LARGEST_REQUEST_BYTES = BYTES < 400 << 20 ? BYTES / 40 : Long.MAX_VALUE;
 
+    /** A tag of a few bytes takes about 200 in the sequencer's window and the index, where it outlives its request's charge. */
+    public static final long MOST_TAGS = BYTES < 400 << 20 ? BYTES >> 11 : Long.MAX_VALUE;
+
     /** A gRPC message is held whole before any of it is read. The least leaves room for the largest append. */
     public static final int LARGEST_MESSAGE_BYTES = Math.clamp(BYTES / 6, 10 << 20, Integer.MAX_VALUE);
 
@@ -32,6 +35,13 @@ public final class HeapLimits {
 
     public static boolean hasRoomFor(long requestBytes) {
         return requestBytes <= LARGEST_REQUEST_BYTES;
+    }
+
+    public static UnavailableException tooManyTags() {
+        return new UnavailableException(
+                "a leader with %d MiB of heap takes up to %d tags in a request; split this one, or raise the node's -Xmx"
+                        .formatted(BYTES >> 20, MOST_TAGS),
+                Duration.ofSeconds(1));
     }
 
     /** The request is refused and not invalid, since a larger node may take it, or may have taken it already. */

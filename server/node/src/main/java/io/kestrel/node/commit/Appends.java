@@ -12,6 +12,7 @@ import io.kestrel.model.RuleSet;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
@@ -149,6 +150,7 @@ public final class Appends implements AutoCloseable {
             workers.deadlines().watch(pending);
             if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
             else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
+            else if (pending.tags() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());
             else turns.admit(pending, largeAppends::pass);
         }
         return pending.answer;

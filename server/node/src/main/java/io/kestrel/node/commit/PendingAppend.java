@@ -77,6 +77,16 @@ final class PendingAppend implements Deadlines.Watched {
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
     }
 
+    /** On all its events together. */
+    int tags() {
+        int tags = 0;
+        for (int m = 0; m < group.members().size(); m++) {
+            List<Event> events = group.members().get(m).events();
+            for (int e = 0; e < events.size(); e++) tags += events.get(e).tags().size();
+        }
+        return tags;
+    }
+
     /** Does the encoding ahead of the serial step. */
     void encode() {
         if (!encoded.isEmpty() || group.members().getFirst().isAbandon()) return;
