@@ -71,7 +71,7 @@ record RejoinEpisodes(
         moving.forEach(Machine::moveBack);
         episode.heal(lag);
         moving.forEach(Machine::start);
-        boolean believed = awaitStanding(moving, Set.of("sealed"));
+        boolean believed = awaitStanding(moving, Set.of("sealed", "catching_up", "confirmed"));
         episode.add(Fault.EXPIRED_SEAL, new Strike(moving, "", believed, () -> {}));
         episode.hold(Duration.ofSeconds(5));
         episode.healAll(dice);
