@@ -41,7 +41,17 @@ voter that its barrier has committed takes that as its floor, and counts from th
 
 ## Evidence
 
-@EVIDENCE@
+Three voters with 4.8 million events, on one busy machine, a few runs each:
+
+| | `4f49d9d` | Now |
+|---|---|---|
+| Cold start with one empty disk: from the election to the first commit | 5.2 and 8.2 s, once the laggard had everything | 0.06, 0.07 and 0.13 s |
+| The leader is killed while a wiped voter has under a tenth of the log: to the next commit | None in 30 s | 3.6 s, which the laggard spent catching up |
+
+- In the model, taking out any of twelve clauses loses an entry.
+- `SealTest` and `LaggardTest` run the rules on JRaft over sockets. Ten lines of the wiring were taken out in turn. Nine failed a test, and the tenth got one.
+- With expiry taken out, the fault run's `expired_seal` lost 177 acknowledged appends at its first strike.
+- No machine was really rebooted, and the systemd unit has not run under systemd.
 
 ## Wrong guesses
 

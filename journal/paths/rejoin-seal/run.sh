@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs every search of README.md, and says which had an unexpected outcome. Needs JDK 21 or later, and 5 GB.
+# Runs every search of README.md, and says which had an unexpected outcome. Needs JDK 21 or later, and 14 GB.
 set -uo pipefail
 cd "$(dirname "$0")"
 bin=${JAVA_HOME:+$JAVA_HOME/bin/}
@@ -7,7 +7,7 @@ classes=$(mktemp -d)
 trap 'rm -rf "$classes"' EXIT
 "${bin}javac" -d "$classes" ./*.java || exit 1
 status=0
-check() { "${bin}java" -Xmx5g -XX:+UseSerialGC -cp "$classes" Check "$@" threads="${THREADS:-4}" || { echo "UNEXPECTED: $*"; status=1; }; }
+check() { "${bin}java" -Xmx14g -Xmn2g -XX:+UseSerialGC -cp "$classes" Check "$@" threads="${THREADS:-4}" || { echo "UNEXPECTED: $*"; status=1; }; }
 long="terms=4 perTerm=6 log=9"
 
 # Each removed rule must lose an entry.
@@ -26,6 +26,6 @@ for cluster in "voters=ABC" "voters=ABC movers=3" "voters=ABC m=0" "voters=ABCD 
   "voters=ABC,ABCD,BCD movers=2" "voters=ABC,ABCD,ABCDE movers=2"; do
   check walk $cluster terms=5 perTerm=6 log=9 walks=1000000
 done
-check exhaust terms=2 perTerm=1 log=2 movers=1 reads=0 bits=28
-check exhaust terms=2 perTerm=2 log=2 bits=28
+check exhaust terms=2 perTerm=1 log=2 reads=0 floors=0 movers=1 bits=30
+check exhaust terms=2 perTerm=1 log=2 reads=0 bits=30
 exit $status

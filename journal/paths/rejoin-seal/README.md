@@ -1,0 +1,43 @@
+# The rejoin model, with seals and floors
+
+[The extended model](../rejoin-extended/README.md), plus rules 6 to 9 of `io.kestrel.consensus.rejoin`. A process can now restart with its seal, and a node can
+leave for another machine and return to the first, whose disk and seal are as it left them. That return counts as one of the M bad disks. `./run.sh` repeats every
+search in about a quarter of an hour; `results.txt` has its output, with a trace for each removed rule.
+
+## Without each rule
+
+Three voters. Every one of these commits two different entries at one index, or applies one.
+
+| Rule | Found by |
+|---|---|
+| A seal counts only if the disk is no older | random walks |
+| An unconfirmed process leaves no seal | random walks |
+| A seal expires when the log shows a later start without it | random walks |
+| A sealed process must be on the roster | random walks |
+| A candidate checks its own seal too | a script |
+| A start with an expired seal expires the node's other seals | a script |
+| A seal's point moves only while its process is confirmed | a script |
+| A laggard promises a floor, and does not merely report its term | random walks |
+| The floor is stored | random walks |
+| A node does not stand while its log is below its floor | random walks |
+| A laggard counts only once its barrier has committed | random walks |
+| It then takes the barrier as its floor | a script |
+
+One rule could not be shown to be needed: that a floor raises the node's term. 250,000 walks without it lost nothing, probably because a plain majority holds
+every committed entry and knows its term. It is kept as slack.
+
+## With every rule
+
+One leader a term, later leaders hold every committed entry, no index has two values, and no stale read finishes. These searches let an entry commit on promises
+alone, with no majority of copies, which allows more than the store does.
+
+| Voters | Terms / entries a term / log | Result |
+|---|---|---|
+| 3, with seals and floors, no reads | 2 / 1 / 2 | exhaustive, 23M states |
+| 3, with seals and one node that has two machines, no floors or reads | 2 / 1 / 2 | exhaustive, 136M states |
+| 3 with M = 1 and 0; 4; 5 with M = 1 and 2; 3 → 4 → 3 and 3 → 4 → 5; most with second machines | 5 / 6 / 9 | 1,000,000 walks of 160 steps each |
+
+Two larger searches overflowed a table of 268M states, having found nothing: floors together with a second machine, and two entries a term. So the exhaustive bounds
+are small, and smaller than the scripted cases need.
+
+**Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.
