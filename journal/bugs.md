@@ -107,3 +107,9 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Requests for the status skipped the event loop's fair queue, so pipelined ones held up a small node's appends for 7 s. `HttpAppendTest.pipelinedRequestsForTheStatusTakeTurnsWithOtherConnections`
 - The bound on a limit's names times events ignored the events' tags, so appends of 59 KB held up a small node's other clients for 2 s. `LimitsTest.anEventWithManyTagsCountsAsSeveralAgainstTheNamesOfALimit`
 - Three appends of 0.8 MB, with 128,000 short tags each, made a leader with 64 MiB of heap exit for want of memory. `OversizedAppendTest.aShortAppendWithMoreTagsThanItsLeaderCanIndexIsRefused`
+- `decide` said Declined for a keyed order that then committed: its first attempt was a later member of a delayed group, whose condition the "no" did not break. A "no" now closes the key. `DecideTest.aNoStopsAnEarlierAttemptThatIsStillOnItsWay`
+- `decide` reported a key that had committed other events as Accepted. It now makes the decision again on the facts of that moment, and compares. `DecideTest.aKeyThatCommittedOtherEventsIsNoSuccessWhetherTheDecisionSaysYesOrNo`
+- A refund and a sale in one append were Declined at the limit, because the client's own sum left out the refund. The store does the sum now. `TicketsOnAClusterTest.aFanAtTheLimitCanSwapATicket`
+- The ticket example refunded a hold that was never paid for, and would pay for or release a sale. Each step's condition now also covers the step before. `TicketsOnAClusterTest.eachStepOfAnOrderFollowsOnlyTheStepBeforeIt`
+- Of eight workers on one counter, five hardly ever won: a winner kept its old place in line. And a final Conflict was held for seconds when two tags had one `String.hashCode`. `TurnsTest`
+- Decisions that merely read the same flag were put in one group, so all waited for a hot one. `DecideTest.aDecisionDoesNotWaitForAHotOneWithWhichItOnlySharesAFactThatNeitherChanges`

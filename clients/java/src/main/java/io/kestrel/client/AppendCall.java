@@ -63,6 +63,11 @@ final class AppendCall extends Call<List<AppendResult>> {
     }
 
     @Override
+    protected void addTagsTo(List<String> tags) {
+        for (Append member : request.members()) member.events().forEach(event -> tags.addAll(event.tags()));
+    }
+
+    @Override
     void countAsSent() {
         mayHaveApplied++;
     }

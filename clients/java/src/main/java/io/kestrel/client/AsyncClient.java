@@ -24,7 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * The calls of {@link KestrelClient}, which describes them, without blocking. Futures complete on the client's event
- * loop, so what depends on them must not block either. The exception is an append or a decision that was made on another thread, and whose
+ * loop, so what depends on them must not block either. The exception is a call that was made on another thread, and whose
  * deadline the loop is too busy to keep: the JDK's timer answers that.
  */
 public final class AsyncClient {
@@ -62,13 +62,13 @@ public final class AsyncClient {
             call.giveUp(OVERLOADED);
             return call.outcome;
         }
-        if (!route.loop.eventLoop.inEventLoop()) Backstop.limit(call.outcome, call.inDoubt(Backstop.UNKNOWN), timeout);
         route.submit(call);
-        return call.outcome;
+        if (route.loop.eventLoop.inEventLoop()) return call.outcome;
+        return Backstop.limit(call.outcome, timeout, () -> call.inDoubt(Backstop.UNKNOWN));
     }
 
     public CompletableFuture<ReadResult> read(Read read) {
-        if (!route.refusesNewCalls()) return reads.read(read, deadlineNanos());
+        if (!route.refusesNewCalls()) return backed(reads.read(read, deadlineNanos()));
         return CompletableFuture.failedFuture(new UnavailableException(OVERLOADED.reason(), OVERLOADED.retryAfter()));
     }
 
@@ -82,7 +82,7 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency) {
-        return route.lookUp(key, consistency, false, deadlineNanos());
+        return backed(route.lookUp(key, consistency, false, deadlineNanos()));
     }
 
     public Subscription subscribe(Query query, Position after) {
@@ -129,6 +129,10 @@ public final class AsyncClient {
 
     private CompletableFuture<List<AppendResult>> backed(CompletableFuture<List<AppendResult>> answers, int members) {
         return route.loop.eventLoop.inEventLoop() ? answers : Backstop.limitAppend(answers, members, timeout);
+    }
+
+    private <T> CompletableFuture<T> backed(CompletableFuture<T> read) {
+        return route.loop.eventLoop.inEventLoop() ? read : Backstop.limitRead(read, timeout);
     }
 
     private long deadlineNanos() {

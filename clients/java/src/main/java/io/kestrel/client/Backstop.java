@@ -1,11 +1,12 @@
 package io.kestrel.client;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletionException;
 import io.kestrel.model.AppendResult;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -23,40 +24,23 @@ final class Backstop {
 
     private Backstop() {}
 
-    /** The caller's own thread keeps the time. */
-    static <T> T awaitRead(CompletableFuture<T> answer, Duration timeout) {
-        if (!arrives(answer, timeout)) answer.completeExceptionally(Failures.unavailable(REASON));
-        return Loop.await(answer);
-    }
-
     /** The JDK's timer keeps the time, so the future may complete on a thread other than the loop. */
-    static <T> CompletableFuture<T> limit(CompletableFuture<T> answer, T inDoubt, Duration timeout) {
-        return answer.completeOnTimeout(inDoubt, limitNanos(timeout), TimeUnit.NANOSECONDS);
+    static <T> CompletableFuture<T> limit(CompletableFuture<T> answer, Duration timeout, Supplier<T> otherwise) {
+        return answer.orTimeout(limitNanos(timeout), TimeUnit.NANOSECONDS).exceptionally(failure -> {
+            if (failure instanceof TimeoutException) return otherwise.get();
+            throw failure instanceof CompletionException wrapped ? wrapped : new CompletionException(failure);
+        });
     }
 
     static CompletableFuture<List<AppendResult>> limitAppend(
             CompletableFuture<List<AppendResult>> answers, int members, Duration timeout) {
-        return limit(answers, Collections.nCopies(members, UNKNOWN), timeout);
+        return limit(answers, timeout, () -> Collections.nCopies(members, UNKNOWN));
     }
 
-    /** Like {@code join}, it outlasts an interrupt. */
-    private static boolean arrives(CompletableFuture<?> answer, Duration timeout) {
-        Loop.requireMayWaitFor(answer);
-        long limitNanos = limitNanos(timeout);
-        long startNanos = System.nanoTime();
-        boolean interrupted = false;
-        while (true) {
-            try {
-                answer.get(limitNanos - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
-            } catch (InterruptedException e) {
-                interrupted = true;
-                continue;
-            } catch (ExecutionException | TimeoutException over) {
-                // Which of the two it was shows below.
-            }
-            if (interrupted) Thread.currentThread().interrupt();
-            return answer.isDone();
-        }
+    static <T> CompletableFuture<T> limitRead(CompletableFuture<T> answer, Duration timeout) {
+        return limit(answer, timeout, () -> {
+            throw Failures.unavailable(REASON);
+        });
     }
 
     private static long limitNanos(Duration timeout) {

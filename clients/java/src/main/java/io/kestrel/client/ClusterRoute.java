@@ -22,13 +22,10 @@ final class ClusterRoute extends Route {
     private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
     private static final int APPEND_PATIENCE_TICKS = Loop.ticksIn(100);
     private static final int REVIEW_EVERY_TICKS = Loop.ticksIn(50);
-    private static final int ADJUST_EVERY_TICKS = Loop.ticksIn(ConcurrencyLimit.REVIEW_MILLIS);
-    private static final int SHUN_TICKS = Loop.ticksIn(2_000);
-    static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
+    private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
     private static final int FIND_HEAD_MILLIS = 900;
     private static final int REPLICA_PATIENCE_MILLIS = 5;
     private static final int MOST_SLACK_MILLIS = 1_000;
-    private static final int FIRST_WAVE = 16;
 
     private final Members members;
     private final Retries appendRetries = new Retries(this::resend);
@@ -139,8 +136,8 @@ final class ClusterRoute extends Route {
             counters.count(Counters.Of.LEADER_CHANGES);
             leaderSinceTick = loop.ticks();
             limit.onNewLeader();
-            appendRetries.startAfresh(FIRST_WAVE);
-            readRetries.startAfresh(FIRST_WAVE);
+            appendRetries.startAfresh();
+            readRetries.startAfresh();
         }
     }
 
@@ -166,7 +163,7 @@ final class ClusterRoute extends Route {
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
-        if (loop.ticks() % ADJUST_EVERY_TICKS == reviewPhase) limit.review();
+        limit.reviewIfDue();
     }
 
     /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether to ask who leads. */
@@ -178,7 +175,7 @@ final class ClusterRoute extends Route {
         int patience = exchange.isSilent() ? 0 : sinceNewLeader;
         List<Call<?>> moved = exchange.overdue(Call.Kind.APPEND, call -> patience);
         moved.forEach(call -> moveOn(call, node));
-        if (!moved.isEmpty()) appendRetries.startAfresh(FIRST_WAVE);
+        if (!moved.isEmpty()) appendRetries.startAfresh();
         return !exchange.isSilent();
     }
 
@@ -201,7 +198,7 @@ final class ClusterRoute extends Route {
     }
 
     private void avoid(Node node) {
-        node.shun(SHUN_TICKS);
+        node.shun(Node.SHUN_TICKS);
         if (node.equals(members.forReads())) members.reconsiderReader();
     }
 

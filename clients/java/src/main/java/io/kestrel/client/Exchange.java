@@ -1,8 +1,10 @@
 package io.kestrel.client;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.kestrel.client.Attempts.Attempt;
 import io.kestrel.client.transport.Stream;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
@@ -34,12 +36,19 @@ final class Exchange implements Stream.Listener {
     private static final int SILENT_AFTER_TICKS = Loop.ticksIn(600);
     private static final long REPLY_MARGIN_MILLIS = 200;
 
+    private record Attempt(Call<?> call, int number, long startTick) {
+        /** False once the call is answered or another attempt has taken over. */
+        boolean isCurrent() {
+            return number == call.attempts && !call.isDone();
+        }
+    }
+
     private final Node node;
     private final Route route;
     private final Stream stream;
     private final RepliesReader reader = new RepliesReader();
     private final Queue<Attempt> unsent = new ArrayDeque<>();
-    private final Attempts unanswered = new Attempts();
+    private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
     private final Runnable flush = this::flush;
     private final RepliesReader.Handler onReply = this::onReply;
 
@@ -47,6 +56,7 @@ final class Exchange implements Stream.Listener {
     private final int[] underWay = new int[Call.Kind.values().length];
     private final int[] stalledTicks = new int[Call.Kind.values().length];
 
+    private long lastId;
     private long newestAnsweredTick;
     private int silentTicks;
     private boolean flushDue;
@@ -70,7 +80,7 @@ final class Exchange implements Stream.Listener {
     }
 
     void send(Call<?> call) {
-        unsent.add(new Attempt(call, route.loop.ticks()));
+        unsent.add(new Attempt(call, ++call.attempts, route.loop.ticks()));
         underWay[call.kind.ordinal()]++;
         flushSoon();
     }
@@ -100,23 +110,13 @@ final class Exchange implements Stream.Listener {
         for (int kind = 0; kind < underWay.length; kind++) {
             stalledTicks[kind] = underWay[kind] == 0 ? 0 : stalledTicks[kind] + 1;
         }
-        Attempt oldest = unanswered.oldest();
-        // A node answers everything by its deadline. If this one does not, it must not make the ring grow for ever.
-        for (; oldest != null && isForgotten(oldest); oldest = unanswered.oldest()) {
-            underWay[oldest.call.kind.ordinal()]--;
-            unanswered.removeOldest();
-        }
-        if (!awaitingPong && oldest == null) return;
+        if (!awaitingPong && unanswered.isEmpty()) return;
         if (++silentTicks >= PING_AFTER_TICKS) ping();
-    }
-
-    private boolean isForgotten(Attempt attempt) {
-        return attempt.call.isDone() && route.loop.ticks() - attempt.startTick > ClusterRoute.RECONNECT_AFTER_TICKS;
     }
 
     /** Whether a call still waits although one sent this much later has been answered. In a mere queue none does. */
     boolean hasBeenOvertakenBy(int ticks) {
-        Attempt oldest = unanswered.oldest() == null ? unsent.peek() : unanswered.oldest();
+        Attempt oldest = unanswered.isEmpty() ? unsent.peek() : unanswered.values().iterator().next();
         return oldest != null && newestAnsweredTick - oldest.startTick >= ticks;
     }
 
@@ -124,7 +124,7 @@ final class Exchange implements Stream.Listener {
     List<Call<?>> overdue(Call.Kind kind, ToIntFunction<Call<?>> patienceTicks) {
         if (underWay[kind.ordinal()] == 0) return List.of();
         long now = route.loop.ticks();
-        return List.of(unanswered.all(), unsent).stream()
+        return List.of(unanswered.values(), unsent).stream()
                 .flatMap(Collection::stream)
                 .filter(attempt -> attempt.call.kind == kind && attempt.isCurrent())
                 .filter(attempt -> now - attempt.startTick >= patienceTicks.applyAsInt(attempt.call))
@@ -144,7 +144,8 @@ final class Exchange implements Stream.Listener {
         node.exchangeEnded();
         // The verdict takes back one sending of each call, so those that never left must count as sent.
         if (verdict != null) unsent.stream().filter(Attempt::isCurrent).forEach(attempt -> attempt.call.countAsSent());
-        List<Attempt> lost = unanswered.all();
+        List<Attempt> lost = new ArrayList<>(unanswered.values());
+        unanswered.clear();
         lost.addAll(unsent);
         unsent.clear();
         for (Attempt attempt : lost) {
@@ -185,8 +186,8 @@ final class Exchange implements Stream.Listener {
                 underWay[call.kind.ordinal()]--;
                 continue;
             }
-            call.writeTo(
-                    message, unanswered.add(attempt), timeoutMillis(call.deadlineNanos - nowNanos), attempt.number);
+            unanswered.put(++lastId, attempt);
+            call.writeTo(message, lastId, timeoutMillis(call.deadlineNanos - nowNanos), attempt.number);
         }
         return message.sizeBytes() > 0;
     }
@@ -213,7 +214,7 @@ final class Exchange implements Stream.Listener {
     }
 
     private void onReply(long id, Answer answer) {
-        Attempt attempt = ended ? null : unanswered.remove(id);
+        Attempt attempt = unanswered.remove(id);
         if (attempt == null) return;
         newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
         underWay[attempt.call.kind.ordinal()]--;

@@ -28,8 +28,6 @@ final class Feed<T> {
     private static final int AHEAD_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 256;
 
-    private static final int SHUN_TICKS = Loop.ticksIn(2_000);
-    private static final int LONGEST_PAUSE_TICKS = Loop.ticksIn(500);
 
     /** What is being streamed, and how far it has come. */
     interface Source<T> {
@@ -195,7 +193,7 @@ final class Feed<T> {
 
     private void lose(Node node, RuntimeException why) {
         dropLeg();
-        node.shun(SHUN_TICKS);
+        node.shun(Node.SHUN_TICKS);
         pauseOrEnd(why);
     }
 
@@ -207,7 +205,7 @@ final class Feed<T> {
             end(why);
             return;
         }
-        int pauseTicks = Math.min(1 << Math.min(failuresInARow, 10), LONGEST_PAUSE_TICKS);
+        int pauseTicks = Math.min(1 << Math.min(failuresInARow, 10), Node.LONGEST_REST_TICKS);
         resumeAtTick = route.loop.ticks() + ThreadLocalRandom.current().nextInt(pauseTicks);
     }
 

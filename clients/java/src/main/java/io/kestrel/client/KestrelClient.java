@@ -76,7 +76,7 @@ public final class KestrelClient implements AutoCloseable {
 
     /** Returns each selection whole, up to its own limit. For more events than fit in memory, {@link #scan} them. */
     public ReadResult read(Read read) {
-        return Backstop.awaitRead(async.read(read), timeout);
+        return Loop.await(async.read(read));
     }
 
     public Scan scan(Selection selection, Consistency consistency) {
@@ -85,16 +85,16 @@ public final class KestrelClient implements AutoCloseable {
 
     /** A fresh count. */
     public long count(Query query) {
-        return Backstop.awaitRead(async.count(query), timeout);
+        return Loop.await(async.count(query));
     }
 
     /** Whether, and where, an append with this key has committed, or why the key is closed. */
     public KeyLookup lookUp(String key) {
-        return Backstop.awaitRead(async.lookUp(key), timeout);
+        return Loop.await(async.lookUp(key));
     }
 
     public KeyLookup lookUp(String key, Consistency consistency) {
-        return Backstop.awaitRead(async.lookUp(key, consistency), timeout);
+        return Loop.await(async.lookUp(key, consistency));
     }
 
     /** Follows the log until it is closed, moving to another node whenever its own fails. */

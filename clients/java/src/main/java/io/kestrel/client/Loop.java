@@ -48,7 +48,8 @@ final class Loop implements Executor {
 
     /** Waits for an answer on behalf of a blocking call, and throws what the call failed with. */
     static <T> T await(CompletableFuture<T> answer) {
-        requireMayWaitFor(answer);
+        if (!answer.isDone() && IS_LOOP.isSet())
+            throw new IllegalStateException("a blocking call would stall the client's own thread; use async() in callbacks");
         try {
             return answer.join();
         } catch (CompletionException e) {
@@ -56,12 +57,6 @@ final class Loop implements Executor {
             if (e.getCause() instanceof Error cause) throw cause;
             throw e;
         }
-    }
-
-    static void requireMayWaitFor(CompletableFuture<?> answer) {
-        if (answer.isDone() || !IS_LOOP.isSet()) return;
-        throw new IllegalStateException(
-                "a blocking call would stall the client's own thread; use async() in callbacks");
     }
 
     long ticks() {

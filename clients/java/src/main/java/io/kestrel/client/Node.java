@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** One node as a client sees it: a connection, made when needed, and how well it has served lately. */
 final class Node {
     private static final int FIRST_REST_TICKS = Loop.ticksIn(50);
-    private static final int LONGEST_REST_TICKS = Loop.ticksIn(500);
+    static final int LONGEST_REST_TICKS = Loop.ticksIn(500);
+    static final int SHUN_TICKS = Loop.ticksIn(2_000);
 
     final String address;
     private final Route route;

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.List;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
@@ -51,6 +52,11 @@ abstract class ReadCall<T> extends Call<T> {
                         .map(selection -> selection.query().items())
                         .anyMatch(items -> items.size() > 1
                                 || items.stream().anyMatch(item -> item.tags().size() > 1));
+            }
+
+            @Override
+            protected void addTagsTo(List<String> tags) {
+                read.selections().forEach(selection -> addTags(selection.query(), tags));
             }
 
             @Override

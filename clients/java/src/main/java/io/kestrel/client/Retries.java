@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  * or overloaded sees a trickle of probes however many calls wait, and the backlog doubles its way out once it recovers.
  */
 final class Retries {
+    private static final int ALLOWANCE_AT_A_NEW_LEADER = 16;
     private static final int MOST_ALLOWANCE = 256;
 
     private record Waiting(Call<?> call, long dueNanos) {}
@@ -52,13 +53,13 @@ final class Retries {
     }
 
     /** What an old leader asked for does not bind a new one. */
-    void startAfresh(int firstWave) {
+    void startAfresh() {
         long nowNanos = System.nanoTime();
         List<Waiting> all = new ArrayList<>(queue);
         queue.clear();
         for (Waiting waiting : all)
             queue.add(new Waiting(waiting.call, Math.min(waiting.dueNanos - nowNanos, 0) + nowNanos));
-        allowance = Math.max(allowance, firstWave);
+        allowance = Math.max(allowance, ALLOWANCE_AT_A_NEW_LEADER);
         release(nowNanos);
     }
 

@@ -1,5 +1,8 @@
 package io.kestrel.client;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Deadlines;
 import io.kestrel.client.flow.Task;
@@ -41,6 +44,11 @@ abstract class Route {
 
     private final int mostCalls;
     private final Deadlines deadlines = new Deadlines();
+
+    /** What other threads have submitted. */
+    private final Queue<Task> inbox = new ConcurrentLinkedQueue<>();
+
+    private final AtomicBoolean inboxIsDue = new AtomicBoolean();
     private boolean closed;
 
     Route(Loop loop, Credentials credentials, int mostCalls) {
@@ -143,8 +151,23 @@ abstract class Route {
     }
 
     final void submit(Task task) {
-        if (loop.eventLoop.inEventLoop()) admit(task, false);
-        else if (!loop.later(() -> admit(task, false))) task.giveUp(CLOSING);
+        if (loop.eventLoop.inEventLoop()) {
+            admit(task, false);
+            return;
+        }
+        inbox.add(task);
+        if (inboxIsDue.getAndSet(true) || loop.later(this::admitInbox)) return;
+        inboxIsDue.set(false);
+        for (Task left = inbox.poll(); left != null; left = inbox.poll()) left.giveUp(CLOSING);
+    }
+
+    /** All in one go. As tasks of the loop they would queue where no limit sees them, and ahead of its timer. */
+    private void admitInbox() {
+        inboxIsDue.set(false);
+        for (int due = inbox.size(); due > 0; due--) {
+            Task task = inbox.poll();
+            if (task != null) admit(task, false);
+        }
     }
 
     private <T> CompletableFuture<T> submit(Call<T> call, boolean ofADecision) {

@@ -1,5 +1,6 @@
 package io.kestrel.client.decision;
 
+import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Event;
@@ -31,6 +32,14 @@ public final class Decision<R> {
             R reason,
             int index,
             @Nullable Bound<R> earlier) {}
+
+    /** A function that ignores the facts, so its value is known before they are read. */
+    private record Constant<T>(T value) implements Function<Facts, T> {
+        @Override
+        public T apply(Facts facts) {
+            return value;
+        }
+    }
 
     /** The first half of a decision. */
     public static final class Given {
@@ -78,8 +87,7 @@ public final class Decision<R> {
     }
 
     public static <R> Decision<R> toAppend(List<Event> events) {
-        Verdict<R> always = Verdict.append(events);
-        return new Given(List.of()).then(facts -> always);
+        return new Given(List.of()).then(new Constant<>(Verdict.<R>append(events)));
     }
 
     /**
@@ -87,7 +95,7 @@ public final class Decision<R> {
      * of the events can affect is Invalid, since that is usually a mistyped tag.
      */
     public Decision<R> within(Limit limit, R reason) {
-        return within(facts -> limit, reason);
+        return within(new Constant<>(limit), reason);
     }
 
     /** For a limit that depends on the facts, such as a capacity that an event has set. */
@@ -110,6 +118,15 @@ public final class Decision<R> {
      */
     public Decision<R> withKey(String newKey) {
         return new Decision<>(facts, logic, lastBound, explanation, Objects.requireNonNull(newKey, "key"));
+    }
+
+    void addKnownTagsTo(List<String> tags) {
+        for (Fact<?> fact : facts) Task.addTags(fact.selection().query(), tags);
+        for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
+            if (bound.limit instanceof Constant<Limit> limit) Task.addTags(limit.value.taken(), tags);
+        }
+        if (logic instanceof Constant<Verdict<R>> always && always.value instanceof Verdict.Yes<R> yes)
+            yes.events().forEach(event -> tags.addAll(event.tags()));
     }
 
     int limitCount() {

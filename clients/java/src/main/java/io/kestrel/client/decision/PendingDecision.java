@@ -1,5 +1,6 @@
 package io.kestrel.client.decision;
 
+import java.util.List;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -51,7 +52,7 @@ public final class PendingDecision<R> extends Task {
         this.keyIsKnown = key != null;
     }
 
-    /** What to answer from another thread, which cannot know what was sent. Ask before the decision is started. */
+    /** What to answer from another thread, which cannot know what was sent. */
     public Outcome<R> inDoubt(Unknown why) {
         return new Outcome.Failed<>(why, key(), 0);
     }
@@ -67,13 +68,18 @@ public final class PendingDecision<R> extends Task {
     }
 
     @Override
+    protected void addTagsTo(List<String> tags) {
+        decision.addKnownTagsTo(tags);
+    }
+
+    @Override
     public void giveUp(@Nullable Refused why) {
         Refused refusal = why == null ? TOO_LATE : why;
         fail(appending ? new Unknown(refusal.reason()) : refusal);
     }
 
     /** Made only when it is needed. The store must look on disk for one that has grown old in a queue. */
-    String key() {
+    synchronized String key() {
         if (key == null) key = Keys.next();
         return key;
     }

@@ -2,8 +2,6 @@ package io.kestrel.client.flow;
 
 import io.kestrel.model.AppendResult.Refused;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -18,13 +16,16 @@ public final class ConcurrencyLimit {
     public static final Refused OVERLOADED =
             new Refused("the cluster is overloaded, so the call was not sent", Duration.ofMillis(100));
 
-    /** How often to {@link #review}, and also how long answers may queue. Other times here are counted in reviews. */
-    public static final int REVIEW_MILLIS = 100;
+    /** Where it starts, and returns to when it is not used. Hundreds of clients may meet the same crowd at the same moment. */
+    static final int INITIAL = 8;
 
+    /** Slow answers do not push it below this, since they may be slow for another reason than load. */
     static final int LEAST = 32;
 
-    private static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(REVIEW_MILLIS);
-    private static final int REVIEWS_A_PERIOD = 5;
+    /** How long answers may queue, and also how often the limit is reviewed. */
+    static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long PERIOD_NANOS = 5 * TOLERATED_NANOS;
     private static final int GROWING_PERIODS = 3;
     private static final int BEARABLE_PERIODS_OF_WORK = 4;
 
@@ -33,13 +34,15 @@ public final class ConcurrencyLimit {
 
     private final boolean shedsExcess;
     private final LongSupplier clock;
-    private final Queue<Task> waiting = new ArrayDeque<>();
+    private final FairQueue waiting = new FairQueue();
     private final Latency appends = new Latency();
     private final Latency reads = new Latency();
-    private int limit = LEAST;
+    private int limit = INITIAL;
+    private int mostInFlight;
     private int inFlight;
     private long queueNanos;
-    private long reviews;
+    private long reviewedNanos;
+    private long periodBeganNanos;
     private boolean starting;
 
     // The period so far, and those before it.
@@ -52,6 +55,8 @@ public final class ConcurrencyLimit {
 
     public ConcurrencyLimit(boolean shedsExcess, LongSupplier clock) {
         this.clock = clock;
+        this.reviewedNanos = clock.getAsLong();
+        this.periodBeganNanos = reviewedNanos;
         this.shedsExcess = shedsExcess;
     }
 
@@ -80,7 +85,7 @@ public final class ConcurrencyLimit {
 
     /** Not for a Conflict, which the leader may have held until its turn. */
     public void onAnswer(boolean toAppend, long tookNanos) {
-        boolean prompt = (toAppend ? appends : reads).add(tookNanos) <= TOLERATED_NANOS;
+        boolean prompt = (toAppend ? appends : reads).add(tookNanos);
         if (prompt && !isCongested() && !waiting.isEmpty()) limit++;
     }
 
@@ -88,7 +93,11 @@ public final class ConcurrencyLimit {
         growingPeriods = -PERIODS_OF_GRACE;
     }
 
-    public void review() {
+    /** By the clock, since a loop that is overloaded itself ticks late. */
+    public void reviewIfDue() {
+        long nowNanos = clock.getAsLong();
+        if (nowNanos - reviewedNanos < TOLERATED_NANOS) return;
+        reviewedNanos = nowNanos;
         long meanNanos = Math.max(appends.takeMeanQueueNanos(), reads.takeMeanQueueNanos());
         if (meanNanos >= 0 || inFlight == 0) queueNanos = Math.max(0, meanNanos);
         // Silence is an outage, or every place is taken by a loser that waits for its turn. Neither is congestion.
@@ -102,8 +111,12 @@ public final class ConcurrencyLimit {
             }
         } else if (!waiting.isEmpty()) {
             limit = Math.max(limit, inFlight + (meanNanos < 0 && !isCongested() ? inFlight : 1));
+        } else {
+            limit = Math.min(limit, Math.max(Math.max(INITIAL, 2 * mostInFlight), limit / 4 * 3));
         }
-        if (shedsExcess && ++reviews % REVIEWS_A_PERIOD == 0) watchForOverload();
+        mostInFlight = inFlight;
+        waiting.forgetServedTags();
+        if (shedsExcess && nowNanos - periodBeganNanos >= PERIOD_NANOS) watchForOverload();
         startWaiting();
     }
 
@@ -127,6 +140,7 @@ public final class ConcurrencyLimit {
         while (overloaded && waiting.size() > limit) waiting.remove().giveUp(OVERLOADED);
         waitingBefore = waiting.size();
         served = 0;
+        periodBeganNanos = reviewedNanos;
     }
 
     private void startWaiting() {
@@ -153,7 +167,7 @@ public final class ConcurrencyLimit {
     }
 
     private void start(Task task) {
-        inFlight++;
+        mostInFlight = Math.max(mostInFlight, ++inFlight);
         task.limit = this;
         task.start();
     }

@@ -9,20 +9,23 @@ final class Latency {
     /** The quickest answer is put down to distance and disks, and the rest to a queue. */
     private long quickestNanos = FURTHEST_NANOS;
 
+    private long usualNanos;
     private long sumNanos;
     private int answers;
 
-    /** Returns how long this answer queued. */
-    long add(long nanos) {
+    /** Returns false if it queued for long, or took much longer than answers have in the last second or so. */
+    boolean add(long nanos) {
         quickestNanos = Math.min(quickestNanos, nanos);
         sumNanos += nanos;
         answers++;
-        return nanos - quickestNanos;
+        boolean usual = usualNanos == 0 || nanos <= usualNanos * 3 / 2;
+        return usual && nanos - quickestNanos <= ConcurrencyLimit.TOLERATED_NANOS;
     }
 
     /** The mean since it was last taken, or -1 if nothing was answered. */
     long takeMeanQueueNanos() {
         long mean = answers == 0 ? -1 : Math.max(0, sumNanos / answers - quickestNanos);
+        if (answers > 0) usualNanos += (sumNanos / answers - usualNanos) / (usualNanos == 0 ? 1 : 8);
         sumNanos = 0;
         answers = 0;
         return mean;

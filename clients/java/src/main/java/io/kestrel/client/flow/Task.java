@@ -1,5 +1,7 @@
 package io.kestrel.client.flow;
 
+import java.util.List;
+import io.kestrel.model.Query;
 import io.kestrel.model.AppendResult.Refused;
 import org.jspecify.annotations.Nullable;
 
@@ -8,21 +10,15 @@ public abstract class Task {
     /** On the scale of {@link System#nanoTime()}. */
     public final long deadlineNanos;
 
-    // It is its own entry in the list of deadlines, so that keeping one allocates nothing.
-    @Nullable
-    Deadlines list;
-
-    @Nullable
-    Task older;
-
-    @Nullable
-    Task newer;
+    @Nullable Deadlines deadlines;
 
     /** Set while it has a place there. */
     @Nullable
     ConcurrencyLimit limit;
 
     long queuedNanos;
+    long rank;
+    long arrival;
 
     protected Task(long deadlineNanos) {
         this.deadlineNanos = deadlineNanos;
@@ -32,6 +28,13 @@ public abstract class Task {
     public abstract boolean isDone();
 
     public abstract void start();
+
+    /** The tags that it is known to be about. Asked only if it has to wait. */
+    protected void addTagsTo(List<String> tags) {}
+
+    public static void addTags(Query query, List<String> tags) {
+        for (Query.Item item : query.items()) tags.addAll(item.tags());
+    }
 
     /**
      * Ends it with the best answer that is known.
@@ -49,7 +52,7 @@ public abstract class Task {
 
     /** It is over. */
     public final void end() {
-        if (list != null) list.remove(this);
+        if (deadlines != null) deadlines.tasks.remove(this);
         releasePlace();
     }
 }

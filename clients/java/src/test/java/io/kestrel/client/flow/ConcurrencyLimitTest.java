@@ -27,18 +27,33 @@ class ConcurrencyLimitTest {
     @BeforeEach
     void learnTheDistance() {
         offer(1);
-        answerAll(1, 1);
+        answerAll(100, 1);
     }
 
     @Test
     void aBurstDoublesTheLimitWithEachRoundTripAndIsServedWhole() {
         offer(50_000);
-        assertThat(sent).hasSize(CAPACITY);
+        assertThat(sent).hasSize(ConcurrencyLimit.INITIAL);
 
         int answered = 0;
-        for (int roundTrip = 0; roundTrip < 11; roundTrip++) answered += answerAll(1, 1);
+        for (int roundTrip = 0; roundTrip < 13; roundTrip++) answered += answerAll(1, 1);
 
         assertThat(answered).isEqualTo(50_000);
+    }
+
+    @Test
+    void aCrowdKeepsItsOrderAndNobodyElseWaitsBehindIt() {
+        List<Task> crowd = new ArrayList<>();
+        for (int i = 0; i < 100; i++) crowd.add(new Plain(TIMEOUT.toNanos(), "fan:" + i, "promo:VIP"));
+        crowd.forEach(limit::offer);
+        Task bystander = new Plain(TIMEOUT.toNanos(), "fan:other");
+        limit.offer(bystander);
+
+        answerAll(10, 10);
+
+        assertThat(sent).as("the limit has not grown, since answers slowed down").hasSize(ConcurrencyLimit.INITIAL);
+        assertThat(sent.remove(1)).isSameAs(bystander);
+        assertThat(sent).isEqualTo(crowd.subList(ConcurrencyLimit.INITIAL, 2 * ConcurrencyLimit.INITIAL - 1));
     }
 
     @Test
@@ -53,12 +68,12 @@ class ConcurrencyLimitTest {
 
     @Test
     void callsThatAreHeldForTheirTurnDoNotBlockTheRest() {
-        offer(4 * CAPACITY);
+        offer(4 * ConcurrencyLimit.INITIAL);
 
         pass(100);
         pass(100);
 
-        assertThat(sent).hasSize(4 * CAPACITY);
+        assertThat(sent).hasSize(4 * ConcurrencyLimit.INITIAL);
     }
 
     @Test
@@ -151,7 +166,7 @@ class ConcurrencyLimitTest {
         congest();
         offer(50_000);
 
-        for (int review = 0; review < 8; review++) answerAll(30, 30);
+        for (int review = 0; review < 12; review++) answerAll(30, 30);
 
         assertThat(sent).hasSizeGreaterThan(1_000);
     }
@@ -228,18 +243,26 @@ class ConcurrencyLimitTest {
             limit.onAnswer(true, tookMillis * MILLI);
             task.end();
         }
-        limit.review();
+        limit.reviewIfDue();
         return answered.size();
     }
 
     private void pass(int millis) {
         nowNanos += millis * MILLI;
-        limit.review();
+        limit.reviewIfDue();
     }
 
     private final class Plain extends Task {
-        Plain(long deadlineNanos) {
+        private final List<String> tags;
+
+        Plain(long deadlineNanos, String... tags) {
             super(deadlineNanos);
+            this.tags = List.of(tags);
+        }
+
+        @Override
+        protected void addTagsTo(List<String> all) {
+            all.addAll(tags);
         }
 
         @Override

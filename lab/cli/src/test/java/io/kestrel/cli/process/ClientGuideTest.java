@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.Rule;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.decision.Decision;
@@ -53,7 +54,13 @@ class ClientGuideTest extends RealProcessTest {
             Delivery delivery = sales.next(); // events(), and through(): the position to store and resume after
         }
 
+        client.admin().setRule(Rule.onPrefix("one-holder", "seat:", 1, "SeatSold").less("SeatRefunded"));
+
+        Outcome<String> second = client.decide(Decision.<String>toAppend(Event.of("SeatSold", "seat:A2", "fan:bo"))
+                .whenDeclined(declined -> "seat taken"));
+
         assertThat(outcome).isInstanceOf(Outcome.Accepted.class);
+        assertThat(second).isInstanceOf(Outcome.Declined.class);
         assertThat(client.count(Query.tagged("fan:ada"))).isEqualTo(2);
     }
 
