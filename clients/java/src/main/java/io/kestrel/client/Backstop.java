@@ -1,14 +1,14 @@
 package io.kestrel.client;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletionException;
 import io.kestrel.model.AppendResult;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Ends the wait for a call whose {@link Loop} has not kept its deadline, because it is starved or held up by a callback.

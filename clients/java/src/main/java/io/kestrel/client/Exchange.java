@@ -1,8 +1,5 @@
 package io.kestrel.client;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.kestrel.client.transport.Stream;
@@ -18,8 +15,11 @@ import io.kestrel.protocol.direct.RepliesReader;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -116,7 +116,9 @@ final class Exchange implements Stream.Listener {
 
     /** Whether a call still waits although one sent this much later has been answered. In a mere queue none does. */
     boolean hasBeenOvertakenBy(int ticks) {
-        Attempt oldest = unanswered.isEmpty() ? unsent.peek() : unanswered.values().iterator().next();
+        Attempt oldest = unanswered.isEmpty()
+                ? unsent.peek()
+                : unanswered.values().iterator().next();
         return oldest != null && newestAnsweredTick - oldest.startTick >= ticks;
     }
 

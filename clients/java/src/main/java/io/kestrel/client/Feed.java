@@ -28,7 +28,6 @@ final class Feed<T> {
     private static final int AHEAD_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 256;
 
-
     /** What is being streamed, and how far it has come. */
     interface Source<T> {
         Stream open(Node node, Stream.Listener listener);

@@ -49,7 +49,8 @@ final class Loop implements Executor {
     /** Waits for an answer on behalf of a blocking call, and throws what the call failed with. */
     static <T> T await(CompletableFuture<T> answer) {
         if (!answer.isDone() && IS_LOOP.isSet())
-            throw new IllegalStateException("a blocking call would stall the client's own thread; use async() in callbacks");
+            throw new IllegalStateException(
+                    "a blocking call would stall the client's own thread; use async() in callbacks");
         try {
             return answer.join();
         } catch (CompletionException e) {

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.List;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
@@ -11,6 +10,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */

@@ -1,6 +1,5 @@
 package io.kestrel.client.decision;
 
-import java.util.List;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -14,6 +13,7 @@ import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

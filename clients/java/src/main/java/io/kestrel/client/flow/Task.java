@@ -1,8 +1,8 @@
 package io.kestrel.client.flow;
 
-import java.util.List;
-import io.kestrel.model.Query;
 import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.Query;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call or a decision: something that may have to wait for a place, and is answered by its deadline. */
@@ -10,7 +10,8 @@ public abstract class Task {
     /** On the scale of {@link System#nanoTime()}. */
     public final long deadlineNanos;
 
-    @Nullable Deadlines deadlines;
+    @Nullable
+    Deadlines deadlines;
 
     /** Set while it has a place there. */
     @Nullable

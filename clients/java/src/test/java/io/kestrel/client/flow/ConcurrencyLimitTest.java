@@ -51,7 +51,9 @@ class ConcurrencyLimitTest {
 
         answerAll(10, 10);
 
-        assertThat(sent).as("the limit has not grown, since answers slowed down").hasSize(ConcurrencyLimit.INITIAL);
+        assertThat(sent)
+                .as("the limit has not grown, since answers slowed down")
+                .hasSize(ConcurrencyLimit.INITIAL);
         assertThat(sent.remove(1)).isSameAs(bystander);
         assertThat(sent).isEqualTo(crowd.subList(ConcurrencyLimit.INITIAL, 2 * ConcurrencyLimit.INITIAL - 1));
     }

@@ -2,7 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.model.Rule;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.decision.Decision;
@@ -17,6 +16,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import java.util.Collections;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class ClientGuideTest extends RealProcessTest {
             Delivery delivery = sales.next(); // events(), and through(): the position to store and resume after
         }
 
-        client.admin().setRule(Rule.onPrefix("one-holder", "seat:", 1, "SeatSold").less("SeatRefunded"));
+        client.admin()
+                .setRule(Rule.onPrefix("one-holder", "seat:", 1, "SeatSold").less("SeatRefunded"));
 
         Outcome<String> second = client.decide(Decision.<String>toAppend(Event.of("SeatSold", "seat:A2", "fan:bo"))
                 .whenDeclined(declined -> "seat taken"));

@@ -96,7 +96,7 @@ final class Line<T> {
     void advance(long nowNanos) {
         if (holders + others > 0 && nowNanos - roundEndsNanos >= 0) endRound(nowNanos);
         while (nextWaiter(nowNanos) instanceof Waiter<T> next) {
-            long awayNanos = Math.max(usualAwayNanos, next.awayNanos);
+            long awayNanos = roundSize > 1 ? usualAwayNanos : Math.max(usualAwayNanos, next.awayNanos);
             if (holders++ == 0)
                 roundEndsNanos = nowNanos + Math.clamp(2 * awayNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
             next.round = round;
