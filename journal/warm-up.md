@@ -33,7 +33,7 @@ by itself at start was not built: it would need a second, throwaway cluster in i
 Rehearse. A profile does as well or a little better, but it cannot be shipped, as it fits one build of the JDK and one set of jars. It would also be a part of the JVM that no fault
 run has covered. And one that was recorded from the benchmark flatters the benchmark.
 
-[Operations](../docs/operations.md#before-a-rush) tells operators to send a small rush before the real one.
+The operations guide told operators to send a small rush before the real one.
 
 *Wrong guess:* that a profile, compiled at once (`-XX:+AOTCompileEagerly`), would cure a new leader's slow start under overload. The share of the peak after
 a kill was 0.74 and 0.77 with that, 0.84 with the profile alone, and 0.64 with neither. But the peak itself varied from 58,000 to 98,000 on that

@@ -17,6 +17,7 @@ import io.kestrel.cli.remote.TailCommand;
 import io.kestrel.cli.remote.VerifyCommand;
 import io.kestrel.cli.secrets.CertsCommand;
 import io.kestrel.cli.secrets.TokenCommand;
+import io.kestrel.cli.train.TrainCommand;
 import io.kestrel.node.config.NodeConfig;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -70,6 +71,7 @@ public final class Main {
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            TrainCommand.class,
             CertsCommand.class,
             TokenCommand.class);
 

@@ -61,6 +61,28 @@ class ReleaseTest extends RealProcessTest {
         assertThat(run(kestrel, "read", "--tag", "seat:A1").succeeded().out()).contains("SeatSold");
         assertThat(run(kestrel, "down").succeeded().out()).contains("3 nodes");
         assertThat(run(kestrel, "bench").endedWith(1).err()).contains("needs a checkout");
+
+        assertNodesUseATrainedCacheUnlessItIsDamaged(release);
+    }
+
+    private void assertNodesUseATrainedCacheUnlessItIsDamaged(Path release) throws IOException {
+        // With this mode a JVM that cannot use its cache does not start.
+        String node = "KESTREL_JAVA_OPTS='-Xms128m -Xmx128m %s' " + release.resolve("kestrel") + " node --help";
+        String insisting = node.formatted("-XX:AOTMode=on -Xlog:aot");
+        run(release.resolve("kestrel").toString(), "train").succeeded();
+        Path cache = list(release.resolve("lib")).stream()
+                .filter(file -> file.toString().endsWith(".aot"))
+                .findAny()
+                .orElseThrow();
+        assertThat(run("sh", "-c", insisting).succeeded().out())
+                .contains(cache.getFileName().toString());
+
+        byte[] bytes = Files.readAllBytes(cache);
+        bytes[bytes.length / 3] ^= 1;
+        Files.delete(cache);
+        Files.write(cache, bytes);
+        run("sh", "-c", insisting).endedWith(1);
+        run("sh", "-c", node.formatted("")).succeeded();
     }
 
     private Path makeAndUnpack() throws IOException {

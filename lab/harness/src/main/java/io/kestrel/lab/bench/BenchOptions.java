@@ -63,7 +63,7 @@ public record BenchOptions(
     }
 
     public List<String> nodeJvmFlags() {
-        List<String> usual = scale < LIGHT_SCALE ? JvmFlags.light() : JvmFlags.forSpeed(nodes);
+        List<String> usual = scale < LIGHT_SCALE ? JvmFlags.light() : JvmFlags.trainedForSpeed(nodes);
         return Stream.concat(usual.stream(), jvmFlags.stream()).toList();
     }
 }

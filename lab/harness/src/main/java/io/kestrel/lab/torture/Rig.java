@@ -152,7 +152,7 @@ final class Rig implements AutoCloseable {
         NodeSpec narrow = spec.plusArguments("--fan-out", "2");
         if (!spec.isReplica()) return narrow;
         return narrow.withJvmFlags(
-                options.isLight() ? JvmFlags.light() : JvmFlags.forSpeed(options.nodes() + options.replicas()));
+                options.isLight() ? JvmFlags.light() : JvmFlags.trainedForSpeed(options.nodes() + options.replicas()));
     }
 
     private NodeSpec behindProxy(NodeSpec spec) {

@@ -27,7 +27,7 @@ public record ClusterOptions(
     /** Three voters, sized for speed, on free ports. */
     public static ClusterOptions in(Path dir) {
         return new ClusterOptions(
-                dir.toAbsolutePath().normalize(), 3, 0, 0, JvmFlags::forSpeed, false, false, spec -> spec);
+                dir.toAbsolutePath().normalize(), 3, 0, 0, JvmFlags::trainedForSpeed, false, false, spec -> spec);
     }
 
     public ClusterOptions nodes(int count) {

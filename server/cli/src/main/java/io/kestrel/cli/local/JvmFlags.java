@@ -39,6 +39,21 @@ public final class JvmFlags {
         flags.add("-XX:ParallelGCThreads=" + collectorThreads);
         flags.add("-XX:ConcGCThreads=" + Math.max(1, collectorThreads / 2));
         flags.addAll(withoutPauses());
+        flags.addAll(AotCache.flags());
+        return List.copyOf(flags);
+    }
+
+    /** The same, once the {@link AotCache} has been made, as a new node's launcher does. */
+    public static List<String> trainedForSpeed(int nodes) {
+        AotCache.makeIfMissing();
+        return forSpeed(nodes);
+    }
+
+    /** For the nodes from which the {@link AotCache} is recorded. They must lay out and collect objects as its users will. */
+    public static List<String> forTraining() {
+        List<String> flags = new ArrayList<>(required());
+        flags.addAll(withoutPauses());
+        flags.addAll(List.of("-Xmx768m", "-XX:-AlwaysPreTouch", "-XX:ActiveProcessorCount=4"));
         return List.copyOf(flags);
     }
 

@@ -97,7 +97,7 @@ public record NodeSpec(
     /** Runs the node in the foreground, from any directory, with this process's Java and class path. */
     public List<String> command(String cluster, String voters) {
         List<String> command = new ArrayList<>(prefix);
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(java());
         command.addAll(jvmFlags);
         command.addAll(List.of("-cp", classPath(), mainClass, "node"));
         command.addAll(List.of("--id", id, "--cluster", cluster, "--data", dataDir.toString()));
@@ -107,6 +107,10 @@ public record NodeSpec(
                 isReplica() ? List.of("--replica-of", voters.replaceAll("[^,=]*=", "")) : List.of("--voters", voters));
         command.addAll(arguments);
         return List.copyOf(command);
+    }
+
+    public static String java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
     public static String classPath() {

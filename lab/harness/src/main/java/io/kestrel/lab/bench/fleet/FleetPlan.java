@@ -112,7 +112,7 @@ public record FleetPlan(
                 + IntStream.range(0, servers)
                         .filter(server -> hostOfServer(server) == host)
                         .count();
-        return JvmFlags.forSpeed((int) sharing);
+        return JvmFlags.trainedForSpeed((int) sharing);
     }
 
     /** At the usual rate a server costs a sixth of a read replica. At the full one, the servers together need many cores. */
