@@ -60,6 +60,11 @@ final class HandOverSimulation implements AutoCloseable {
         this.index = open();
     }
 
+    HandOverSimulation withControlRecords() {
+        traffic.withControlRecords();
+        return this;
+    }
+
     private void useUpNearlyAllTypeCodes() {
         history.append(
                 "filler",

@@ -26,6 +26,10 @@ class HandOverSimulationTest {
         return seedsUpTo(16);
     }
 
+    static LongStream fewerSeeds() {
+        return seedsUpTo(6);
+    }
+
     @ParameterizedTest(name = "-Dkestrel.seed={0}")
     @MethodSource("seeds")
     void onRocksDb(long seed, @TempDir Path folder) {
@@ -39,6 +43,23 @@ class HandOverSimulationTest {
                 .parallel()
                 .forEach(seed ->
                         run("onASimulatedStore", seed, new SimulatedFiles(), seed % 50 == 0 ? LONG_RUN_STEPS : 80));
+    }
+
+    @ParameterizedTest(name = "-Dkestrel.seed={0}")
+    @MethodSource("fewerSeeds")
+    void withControlRecordsOnRocksDb(long seed, @TempDir Path folder) {
+        run("withControlRecordsOnRocksDb", seed, new HandOverSimulation(seed, new RealFiles(folder)).withControlRecords(), LONG_RUN_STEPS);
+    }
+
+    @Test
+    void withControlRecordsOnASimulatedStore() {
+        seedsUpTo(600)
+                .parallel()
+                .forEach(seed -> run(
+                        "withControlRecordsOnASimulatedStore",
+                        seed,
+                        new HandOverSimulation(seed, new SimulatedFiles()).withControlRecords(),
+                        seed % 50 == 0 ? LONG_RUN_STEPS : 80));
     }
 
     @Test
@@ -58,7 +79,11 @@ class HandOverSimulationTest {
     }
 
     private static void run(String test, long seed, HandOverSimulation.Medium medium, int steps) {
-        try (var simulation = new HandOverSimulation(seed, medium)) {
+        run(test, seed, new HandOverSimulation(seed, medium), steps);
+    }
+
+    private static void run(String test, long seed, HandOverSimulation simulation, int steps) {
+        try (simulation) {
             simulation.run(steps);
         } catch (AssertionError | RuntimeException | IOException e) {
             throw new AssertionError(

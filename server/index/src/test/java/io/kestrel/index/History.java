@@ -1,5 +1,10 @@
 package io.kestrel.index;
 
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.Rule;
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.stream.Stream;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -18,9 +23,15 @@ public final class History {
     final ChainHead origin;
     final List<Batch> batches = new ArrayList<>();
     final List<String> keys = new ArrayList<>();
+    final List<ControlRecord.KeyClosed> closedKeys = new ArrayList<>();
 
     private final List<Event> events = new ArrayList<>();
     private final Map<String, KeyRange> ranges = new HashMap<>();
+    private final Map<ChainHead, Control> controlAt = new HashMap<>();
+    private final Map<String, Rule> rules = new TreeMap<>();
+
+    /** What the control records add up to at one head. */
+    record Control(int closedKeys, List<Rule> rules) {}
 
     public History(ChainHead origin) {
         this.origin = origin;
@@ -35,6 +46,10 @@ public final class History {
     }
 
     Batch commit(Map<String, List<Event>> appends) {
+        return commit(appends, List.of());
+    }
+
+    Batch commit(Map<String, List<Event>> appends, List<ControlRecord> records) {
         List<EncodedAppend> encoded = new ArrayList<>();
         appends.forEach((key, appended) -> {
             long first = origin.position() + events.size() + 1;
@@ -43,13 +58,34 @@ public final class History {
             ranges.put(key, new KeyRange(first, first + appended.size() - 1));
             encoded.add(EncodedAppend.of(key, appended));
         });
-        batches.add(Batch.seal(head(), 1, RandomTraffic.START_MILLIS + events.size(), encoded));
+        batches.add(Batch.seal(head(), 1, RandomTraffic.START_MILLIS + events.size(), encoded, records));
+        for (ControlRecord record : records) {
+            switch (record) {
+                case ControlRecord.KeyClosed closed -> closedKeys.add(closed);
+                case ControlRecord.RuleAdded(Rule rule) -> rules.put(rule.name(), rule);
+                case ControlRecord.RuleRemoved(String name) -> rules.remove(name);
+            }
+        }
+        controlAt.put(head(), new Control(closedKeys.size(), List.copyOf(rules.values())));
         return batches.getLast();
+    }
+
+    boolean hasClosed(String key) {
+        return closedKeys.stream().anyMatch(closed -> closed.key().equals(key));
+    }
+
+    Control controlAt(ChainHead head) {
+        return head.equals(origin) ? new Control(0, List.of()) : Objects.requireNonNull(controlAt.get(head));
+    }
+
+    /** Every tag through this position, in no order. */
+    Stream<String> tags(long through) {
+        return events.stream().limit(through - origin.position()).flatMap(event -> event.tags().stream()).distinct();
     }
 
     List<Batch> after(ChainHead head) {
         return batches.stream()
-                .filter(batch -> batch.firstPosition() > head.position())
+                .filter(batch -> head.isBefore(batch.head()))
                 .toList();
     }
 

@@ -173,6 +173,12 @@ class PowerLossTest {
         assertThat(rebuilt).isPositive();
     }
 
+    @Test
+    void closedKeysAndRulesAreRightTooWhateverBecomesOfTheLatestWrites() throws IOException {
+        traffic.withControlRecords();
+        whateverBecomesOfTheLatestWritesTheIndexIsRightOrSaysThatItMustBeRebuilt();
+    }
+
     /** Where the manifest's last record begins. A flush writes two, and syncs the first before the second. */
     private static int lastRecordIn(Path folder) throws IOException {
         var file = ByteBuffer.wrap(Files.readAllBytes(manifestIn(folder))).order(ByteOrder.LITTLE_ENDIAN);

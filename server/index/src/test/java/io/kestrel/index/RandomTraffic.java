@@ -2,6 +2,8 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.ControlRecord;
+import org.jspecify.annotations.Nullable;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Data;
@@ -39,20 +41,29 @@ final class RandomTraffic {
     private final RandomGenerator random;
     private final int typeCount;
     private long keyNumber;
+    private @Nullable ControlTraffic control;
 
     RandomTraffic(RandomGenerator random, int typeCount) {
         this.random = random;
         this.typeCount = typeCount;
     }
 
+    /** From now on it also closes keys and changes rules, and asks about those. Until then it draws nothing for them. */
+    RandomTraffic withControlRecords() {
+        control = new ControlTraffic(random, this);
+        return this;
+    }
+
     Batch commitTo(History history) {
+        List<ControlRecord> records = control == null ? List.of() : control.records(history);
+        if (control != null && control.leavesEventsOut()) return history.commit(Map.of(), records);
         Map<String, List<Event>> appends = new LinkedHashMap<>();
         for (int n = 1 + random.nextInt(random.nextInt(20) == 0 ? 100 : 5); n > 0; n--) {
             appends.put(
                     newKey(),
                     Stream.generate(this::event).limit(1 + random.nextInt(3)).toList());
         }
-        return history.commit(appends);
+        return history.commit(appends, records);
     }
 
     private Event event() {
@@ -60,7 +71,7 @@ final class RandomTraffic {
                 type(), Stream.generate(this::tag).limit(random.nextInt(5)).toList(), Data.EMPTY);
     }
 
-    private String type() {
+    String type() {
         return switch (random.nextInt(20)) {
             case 0 -> awkwardName();
             case 1, 2, 3, 4, 5, 6, 7, 8 -> "Type" + random.nextInt(typeCount);
@@ -68,7 +79,7 @@ final class RandomTraffic {
         };
     }
 
-    private String tag() {
+    String tag() {
         return switch (random.nextInt(10)) {
             case 0 -> awkwardName();
             case 1, 2, 3, 4 -> "show:" + random.nextInt(3);
@@ -130,9 +141,12 @@ final class RandomTraffic {
                 .as(question)
                 .isEqualTo(Arrays.copyOf(matches, Math.min(limit, matches.length)));
 
+        if (control != null) control.interrogate(view, history);
         if (history.keys.isEmpty()) return;
         String key = history.keys.get(random.nextInt(history.keys.size()));
         for (String asked : List.of(key, key.toLowerCase(Locale.ROOT), key.substring(1))) {
+            // A near miss may spell a closed key, which an earlier view is free to know of.
+            if (history.hasClosed(asked)) continue;
             assertThat(view.lookUp(asked)).as(asked).isEqualTo(history.lookUp(asked, view.head()));
         }
     }

@@ -2,6 +2,11 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.Rule;
+import io.kestrel.model.AppendResult;
+import java.util.Objects;
+import java.nio.ByteBuffer;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
@@ -33,10 +38,17 @@ final class ExpectedLog {
     private final List<ChainHead> chains = new ArrayList<>();
     private final List<StoredEvent> events = new ArrayList<>();
     private long term = 1;
+    private boolean controlRecords;
+    private int batchesLeftWithoutEvents;
 
     ExpectedLog(ChainHead origin, RandomGenerator random) {
         this.origin = origin;
         this.random = random;
+    }
+
+    /** From now on batches may end in control records, and runs of them hold nothing else. Until then it draws nothing for those. */
+    void addControlRecords() {
+        controlRecords = true;
     }
 
     static Event randomEvent(RandomGenerator random) {
@@ -112,6 +124,17 @@ final class ExpectedLog {
             for (long p = batch.firstPosition(); p <= batch.lastPosition(); p++) walked.add(batch.event(p));
         }
         same(events, walked);
+        if (controlRecords) assertEachHeadLeadsToTheNext(log);
+    }
+
+    /** Several heads share a position, and a cursor must resume from the very one that it is given. */
+    private void assertEachHeadLeadsToTheNext(SegmentLog log) {
+        for (long index = 1; index <= lastIndex(); index++) {
+            if (chainAt(index).equals(chainAt(index - 1))) continue;
+            Batch next = Objects.requireNonNull(log.batchesAfter(chainAt(index - 1)).next());
+            same(ByteBuffer.wrap(entry(index).payload()), ByteBuffer.wrap(next.bytes()));
+        }
+        assertThat(log.batchesAfter(head()).next()).isNull();
     }
 
     /** Reads everything in every way. Each read must be right or report damage; returns how many did that. */
@@ -150,20 +173,32 @@ final class ExpectedLog {
     private void addBatch(ChainHead previous) {
         List<Event> added = new ArrayList<>();
         List<EncodedAppend> appends = new ArrayList<>();
-        for (int left = 1 + random.nextInt(2); left > 0; left--) {
+        List<ControlRecord> records = controlRecords ? randomRecords() : List.of();
+        for (int left = batchesLeftWithoutEvents > 0 ? 0 : 1 + random.nextInt(2); left > 0; left--) {
             List<Event> some = Stream.generate(() -> randomEvent(random))
                     .limit(1 + random.nextInt(2))
                     .toList();
             appends.add(EncodedAppend.of("key-" + random.nextLong(), some));
             added.addAll(some);
         }
-        Batch batch = Batch.seal(previous, term, random.nextLong(1000) + 100L * entries.size(), appends);
+        Batch batch = Batch.seal(previous, term, random.nextLong(1000) + 100L * entries.size(), appends, records);
         boolean chains = previous.equals(head());
         for (int i = 0; chains && i < added.size(); i++) {
             events.add(
                     new StoredEvent(Position.of(previous.position() + 1 + i), batch.timestampMillis(), added.get(i)));
         }
         add(LogEntry.Kind.BATCH, batch.bytes(), chains ? batch.head() : head());
+    }
+
+    private List<ControlRecord> randomRecords() {
+        if (batchesLeftWithoutEvents > 0) batchesLeftWithoutEvents--;
+        else if (random.nextBoolean()) batchesLeftWithoutEvents = 1 + random.nextInt(random.nextBoolean() ? 2 : 20);
+        var answer = new AppendResult.Declined(new AppendResult.Abandoned(), Position.of(head().position()), false);
+        return Stream.<ControlRecord>generate(() -> random.nextInt(4) == 0
+                        ? new ControlRecord.RuleAdded(Rule.onPrefix("rule", "tâg:", random.nextInt(9), "Type0"))
+                        : new ControlRecord.KeyClosed("k".repeat(random.nextInt(300)) + random.nextLong(), answer))
+                .limit(random.nextInt(batchesLeftWithoutEvents > 0 ? 1 : 0, 3))
+                .toList();
     }
 
     private void repeatLastEntry() {

@@ -68,6 +68,11 @@ final class LogSimulation {
         return this;
     }
 
+    LogSimulation withControlRecords() {
+        expected.addControlRecords();
+        return this;
+    }
+
     void run() {
         for (int restart = 0; restart < RESTARTS; restart++) {
             disk.crashAfter(random.nextInt(random.nextInt(4) == 0 ? 15 : 120));

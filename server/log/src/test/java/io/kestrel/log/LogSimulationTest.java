@@ -2,18 +2,28 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class LogSimulationTest {
     /** {@code -Dseed=N} replays one seed; {@code -Dseeds=N} runs that many from there. */
     @Test
     void theLogSurvivesEverySeed() {
+        everySeed(2000, LogSimulation::run);
+    }
+
+    @Test
+    void soItDoesWithBatchesThatHoldNoEvents() {
+        everySeed(1000, simulation -> simulation.withControlRecords().run());
+    }
+
+    private static void everySeed(int usualCount, Consumer<LogSimulation> run) {
         long first = Long.getLong("seed", 0);
-        long count = Long.getLong("seeds", Long.getLong("seed") == null ? 2000 : 1);
+        long count = Long.getLong("seeds", Long.getLong("seed") == null ? usualCount : 1);
         for (long seed = first; seed < first + count; seed++) {
             try {
-                new LogSimulation(seed, false).run();
-                new LogSimulation(seed, true).run();
+                run.accept(new LogSimulation(seed, false));
+                run.accept(new LogSimulation(seed, true));
             } catch (RuntimeException | AssertionError e) {
                 throw new AssertionError(
                         "Replay with: mvn -pl server/log -am test -Dtest=LogSimulationTest -Dseed=" + seed, e);
