@@ -113,3 +113,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - The ticket example refunded a hold that was never paid for, and would pay for or release a sale. Each step's condition now also covers the step before. `TicketsOnAClusterTest.eachStepOfAnOrderFollowsOnlyTheStepBeforeIt`
 - Of eight workers on one counter, five hardly ever won: a winner kept its old place in line. And a final Conflict was held for seconds when two tags had one `String.hashCode`. `TurnsTest`
 - Decisions that merely read the same flag were put in one group, so all waited for a hot one. `DecideTest.aDecisionDoesNotWaitForAHotOneWithWhichItOnlySharesAFactThatNeitherChanges`
+- One Declined limit with 16,000 tags held the serial step for 2 s, and the leader gave way: finding the tag to name compared every pair. `LimitTest`
+- Under prefix rules a few appends with many tags ran a 256 MiB node out of memory: their balances were not charged, and the window made postings for each tag. `LimitsAndRulesTest.anAppendPaysForTheBalancesThatRulesGiveIt`, `SliceTest`
+- A balance over a type beyond the first 1,023 walked the tag's whole history at every append, 62 ms for two million events. `UncodedBalanceTest`
+- The leader did not check a forwarded rule change, so a faulty peer could put a malformed rule into the log. `PeerFuzzTest`

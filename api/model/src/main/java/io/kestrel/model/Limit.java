@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -50,10 +51,11 @@ public record Limit(Query taken, Query returned, long atMost) {
     /** The first tag that every item of {@code taken} has, which is what a Declined names. Empty if there is none. */
     public String tag() {
         if (taken.items().isEmpty()) return "";
-        for (String tag : taken.items().get(0).tags()) {
-            if (taken.items().stream().allMatch(item -> item.tags().contains(tag))) return tag;
-        }
-        return "";
+        List<String> common = taken.items().get(0).tags();
+        // Hashed, since this runs in the store's serial step and an item may have thousands of tags.
+        for (Query.Item item : taken.items().subList(1, taken.items().size()))
+            common = common.stream().filter(new HashSet<>(item.tags())::contains).toList();
+        return common.isEmpty() ? "" : common.get(0);
     }
 
     /** A change that leaves a balance as it is, or moves it towards its range, passes even if it ends outside. */

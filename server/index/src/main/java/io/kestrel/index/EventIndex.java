@@ -2,6 +2,7 @@ package io.kestrel.index;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.index.query.WalkedBalances;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
@@ -43,6 +44,7 @@ public final class EventIndex implements AutoCloseable {
     private final MemtableList memory;
     private final Flusher flusher;
     private final long originPosition;
+    private final WalkedBalances walkedBalances = new WalkedBalances();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private EventIndex(IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
@@ -147,7 +149,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** The index as of its present head. */
     public IndexView view() {
-        return new LayeredView(memory.end(), originPosition, memory, files, typeCodes);
+        return new LayeredView(memory.end(), originPosition, memory, files, typeCodes, walkedBalances);
     }
 
     /** The position through which the files reach: what a restart would not have to replay. */

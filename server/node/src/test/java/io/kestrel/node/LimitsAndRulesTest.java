@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.caller;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Abandoned;
@@ -276,6 +277,19 @@ class LimitsAndRulesTest {
         change(RuleChange.set(ONE_A_SEAT));
         assertThat(send(Append.of(released("seat:7")))).as("towards the range").isInstanceOf(Committed.class);
         assertThat(send(Append.of(released("seat:Z")))).as("further below zero").isInstanceOf(Declined.class);
+    }
+
+    @Test
+    void anAppendPaysForTheBalancesThatRulesGiveIt() {
+        Append wide = Append.of(IntStream.range(0, 2000).mapToObj(i -> held("seat:" + i)).toList());
+        var share = new MemoryAccount(2 << 20, 0).newGroup(false).newShare();
+        for (int rule = 0; rule < 4; rule++) change(RuleChange.set(Rule.onPrefix("rule" + rule, "seat:", 9, "Held")));
+        assertThat(node.store().append(Group.of(wide), caller().holding(share.open())).join())
+                .hasOnlyElementsOfType(Refused.class);
+
+        for (int rule = 1; rule < 4; rule++) change(RuleChange.remove("rule" + rule));
+        assertThat(node.store().append(Group.of(wide), caller().holding(share.open())).join())
+                .hasOnlyElementsOfType(Committed.class);
     }
 
     private void restart() {

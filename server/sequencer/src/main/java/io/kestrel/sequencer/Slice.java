@@ -31,6 +31,9 @@ final class Slice {
     /** In the names of {@link WindowSize}: an answer, its reason and an entry in a map. */
     private static final int CLOSED_KEY_WEIGHT = 2;
 
+    /** A balance of up to this many events is found by looking at them. */
+    private static final int MOST_WALKED = 4;
+
     private final long first;
     private final long closedBefore;
     private final Map<String, Declined> closed = new HashMap<>();
@@ -128,12 +131,31 @@ final class Slice {
         return matches.isEmpty() ? Found.NOTHING : new Found(matches.cardinality(), first + matches.length() - 1);
     }
 
-    /** In a rush thousands of a hot tag's events are in flight, and each buyer needs their count. So none is looked at. */
+    /**
+     * In a rush thousands of a hot tag's events are in flight, and each buyer needs their count. So none is looked at. But a
+     * rule asks about every tag that it covers, and postings for each would take several times the window's memory.
+     */
     int balance(String tag, List<String> taken, List<String> returned, long after) {
         int from = (int) Math.max(0, after + 1 - first);
+        int balance = 0;
+        int entry = chains.newest(Footprint.hash(tag));
+        for (int left = MOST_WALKED; left > 0 && entry != NameChains.NONE; left--, entry = chains.previous(entry)) {
+            int offset = chains.value(entry);
+            if (offset < 0) continue;
+            if (offset < from) return balance;
+            if (!chains.name(entry).equals(tag)) continue;
+            if (taken.contains(typeAt(offset))) balance++;
+            if (returned.contains(typeAt(offset))) balance--;
+        }
+        if (entry == NameChains.NONE) return balance;
         return tagged(tag) instanceof Postings postings
                 ? count(postings, taken, from) - count(postings, returned, from)
                 : 0;
+    }
+
+    /** How many tags have postings of their own. */
+    int tagsAskedAbout() {
+        return asked.size();
     }
 
     private static int count(Postings postings, List<String> types, int from) {

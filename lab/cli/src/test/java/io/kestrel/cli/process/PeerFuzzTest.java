@@ -2,6 +2,15 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
+import io.kestrel.protocol.RuleWire;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
@@ -27,6 +36,11 @@ class PeerFuzzTest extends RealProcessTest {
     private static final int WAVES = 40;
     private static final int CALLS_AT_ONCE = 50;
     private static final Duration GIVE_UP = Duration.ofMillis(200);
+    private static final byte GROUP = 0;
+    private static final byte RULE_CHANGE = 1;
+
+    /** A mangled copy may be a sound rule. None can decline a sale, whose type this does not name. */
+    private static final Rule RULE = Rule.onPrefix("r", "p", 1, "Taken").less("Back");
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Sample(int service, byte[] request) {}
@@ -63,8 +77,12 @@ class PeerFuzzTest extends RealProcessTest {
             assertThat(node.isAlive()).as("after service %d", sample.service).isTrue();
         }
 
+        byte[] malformed = ruleChange(RuleChange.set(RULE.less("Taken")));
+        attacker.call(address, PeerServices.APPEND, malformed, PATIENCE).exceptionally(_ -> null).join();
+
         committed(client().append(sale("A2", "bo")));
         assertThat(logOfEveryNode()).startsWith(before.toArray(StoredEvent[]::new));
+        for (Rule rule : client().admin().rules()) Limits.validate(RuleChange.set(rule));
         assertThat(node.awaitReady().details().toString()).contains("damagedSegments=0");
     }
 
@@ -72,6 +90,8 @@ class PeerFuzzTest extends RealProcessTest {
         var entries = ByteBuffer.allocate(2 * Long.BYTES + Fingerprint.BYTES)
                 .putLong(1)
                 .putLong(tip.index());
+        Append limited = Append.of(Event.of("Taken", "pool"))
+                .within(Limit.atMost(1, Query.typeAndTags("Taken", "pool")).less(Query.typeAndTags("Back", "pool")));
         var start = new Fingerprint(0, 0, ChainHead.EMPTY);
         return List.of(
                 new Sample(PeerServices.CHAIN_REPORT, number(1)),
@@ -81,7 +101,11 @@ class PeerFuzzTest extends RealProcessTest {
                 new Sample(PeerServices.FEED, feedRequest(Wish.COMPARISON, tip)),
                 new Sample(PeerServices.CENSUS, branch(new Encoder().text("n9")).toBytes()),
                 new Sample(PeerServices.APPEND, append()),
-                new Sample(PeerServices.RELAYED_APPEND, append()));
+                new Sample(PeerServices.RELAYED_APPEND, append()),
+                new Sample(PeerServices.APPEND, forwarded(GROUP, ToWire.group(Group.of(limited)))),
+                new Sample(PeerServices.APPEND, forwarded(GROUP, ToWire.group(Group.abandoning("order-1")))),
+                new Sample(PeerServices.APPEND, ruleChange(new RuleChange(RULE.name(), RULE, "set"))),
+                new Sample(PeerServices.RELAYED_APPEND, ruleChange(new RuleChange(RULE.name(), null, "remove"))));
     }
 
     private enum Wish {
@@ -111,12 +135,20 @@ class PeerFuzzTest extends RealProcessTest {
     }
 
     private static byte[] append() {
-        byte[] group = ToWire.group(Group.of(sale("B1", "cy"))).toByteArray();
-        return ByteBuffer.allocate(2 * Long.BYTES + 1 + group.length)
+        return forwarded(GROUP, ToWire.group(Group.of(sale("B1", "cy"))));
+    }
+
+    private static byte[] ruleChange(RuleChange change) {
+        return forwarded(RULE_CHANGE, RuleWire.toWire(change));
+    }
+
+    private static byte[] forwarded(byte kind, Message message) {
+        byte[] body = message.toByteArray();
+        return ByteBuffer.allocate(2 * Long.BYTES + 1 + body.length)
                 .putLong(7)
                 .putLong(PATIENCE.toNanos())
-                .put((byte) 0) // a group, not a rule change
-                .put(group)
+                .put(kind)
+                .put(body)
                 .array();
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A view is only a position. Each question finds out afresh which events are in memory and which in the files. */
 public record LayeredView(
-        IndexHead end, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes)
+        IndexHead end, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes, WalkedBalances walked)
         implements IndexView {
     private static final long[] NOTHING = {};
 
@@ -47,8 +47,37 @@ public record LayeredView(
 
     @Override
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
+        if (after <= originPosition && typeCodes.isFull() && !(haveCodes(taken) && haveCodes(returned)))
+            return walkedBalance(new WalkedBalances.Question(tag, taken, returned));
         try (QueryEvaluation evaluation = evaluation(after, head(), false)) {
             return evaluation == null ? 0 : evaluation.balance(tag, taken, returned);
+        }
+    }
+
+    private boolean haveCodes(List<String> types) {
+        for (int i = 0; i < types.size(); i++) {
+            if (typeCodes.codeOf(types.get(i)) == TypeCodes.UNCODED) return false;
+        }
+        return true;
+    }
+
+    private long walkedBalance(WalkedBalances.Question question) {
+        WalkedBalances.Known known = walked.get(question);
+        // A newer view may have left the answer. The index has reached that far, so the events between can be taken off.
+        if (known != null && known.through() >= head()) return known.balance() - walk(question, head(), known.through());
+        long balance = known == null
+                ? walk(question, originPosition, head())
+                : known.balance() + walk(question, known.through(), head());
+        if (known != null || count(Query.tagged(question.tag()), 0, head()) >= WalkedBalances.LEAST_EVENTS)
+            walked.put(question, new WalkedBalances.Known(head(), balance));
+        return balance;
+    }
+
+    private long walk(WalkedBalances.Question question, long after, long through) {
+        memory.requireUsable();
+        if (after == through) return 0;
+        try (var evaluation = new QueryEvaluation(memory.layers(), files, typeCodes, new Walk(after, through, false))) {
+            return evaluation.balance(question.tag(), question.taken(), question.returned());
         }
     }
 
@@ -72,7 +101,7 @@ public record LayeredView(
 
     @Override
     public IndexView withoutFileReads() {
-        return new LayeredView(end, originPosition, memory, files.cachesOnly(), typeCodes);
+        return new LayeredView(end, originPosition, memory, files.cachesOnly(), typeCodes, walked);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.model.Limits;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.kestrel.consensus.Consensus;
@@ -122,13 +123,20 @@ final class Forwarder {
         try {
             PendingAppend pending = in.get() == GROUP
                     ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
-                    : new PendingAppend(RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in)), caller);
+                    : new PendingAppend(decodeRuleChange(in), caller);
             return caller.charge().tryGrow(Charge.ofRequest(0, fieldsOf(pending.group)))
                     ? appendHere.apply(pending)
                     : refuse(Unavailable.overloaded());
         } catch (InvalidProtocolBufferException malformed) {
             return CompletableFuture.failedFuture(malformed);
         }
+    }
+
+    /** Checked again, since a rule outlives its request and binds every client. */
+    private static RuleChange decodeRuleChange(ByteBuffer in) throws InvalidProtocolBufferException {
+        RuleChange change = RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in));
+        Limits.validate(change);
+        return change;
     }
 
     /** One refusal stands for every member. */

@@ -1,5 +1,7 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleSet;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -30,6 +32,11 @@ final class PendingAppend implements Deadlines.Watched {
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int OVERHEAD_BYTES = 1024;
+    /** While the balances are derived, each is also in a map. */
+    private static final int BALANCE_BYTES = 160;
+    /** Their balances take less than the rest of a request does. */
+    private static final int FEW_TAGS = 16;
+
     private static final Runnable NOTHING = PendingAppend::nothing;
 
     private enum Stage {
@@ -57,6 +64,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     private volatile @Nullable List<AppendResult> settled;
     private List<EncodedAppend> encoded = List.of();
+    private long balancesCharged;
 
     PendingAppend(Group group, Caller caller) {
         this(group, null, caller);
@@ -85,6 +93,25 @@ final class PendingAppend implements Deadlines.Watched {
             for (int e = 0; e < events.size(); e++) tags += events.get(e).tags().size();
         }
         return tags;
+    }
+
+    /**
+     * Charges for the balances that these rules give it, which the size of a request does not show.
+     *
+     * @throws UnavailableException if its client has no room for them
+     */
+    void chargeForBalances(RuleSet rules) {
+        if (rules.size() == 0 || tags() <= FEW_TAGS) return;
+        long balances = 0;
+        for (Append member : group.members()) {
+            for (Event event : member.events()) {
+                for (String tag : event.tags()) {
+                    for (Rule rule : rules.covering(tag)) balances += Math.abs(rule.change(event.type()));
+                }
+            }
+        }
+        if (!caller.charge().tryGrow(BALANCE_BYTES * (balances - balancesCharged))) throw Unavailable.overloaded();
+        balancesCharged = Math.max(balances, balancesCharged);
     }
 
     /** Does the encoding ahead of the serial step. */

@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.model.RuleSet;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -58,7 +59,7 @@ final class Resolver {
             else
                 passOn(
                         pending,
-                        briefly(view, history -> pending.findings.advance(history, commitLoop.rules(view))),
+                        briefly(view, history -> advance(pending, history, view)),
                         false);
         } catch (OutOfTimeException _) {
             resolveInPool(pending, false);
@@ -79,6 +80,12 @@ final class Resolver {
     /** @throws OutOfTimeException if it would hold up the event loop, as a file or a walk over much of the index's memory does */
     static Findings briefly(IndexView view, Function<History, Findings> advance) {
         return TimeLimit.briefly(() -> advance.apply(new IndexHistory(view.withoutFileReads())));
+    }
+
+    private Findings advance(PendingAppend pending, History history, IndexView view) {
+        RuleSet rules = commitLoop.rules(view);
+        pending.chargeForBalances(rules);
+        return pending.findings.advance(history, rules);
     }
 
     private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {
@@ -117,7 +124,7 @@ final class Resolver {
                     IndexView view = indexed.view();
                     passOn(
                             pending,
-                            pending.findings.advance(new IndexHistory(view), commitLoop.rules(view)),
+                            advance(pending, new IndexHistory(view), view),
                             headIsConfirmed);
                     return pending;
                 })
