@@ -59,7 +59,7 @@ public final class Transport implements AutoCloseable {
         return loops;
     }
 
-    /** Listeners whose new connections all pass through the lobby. */
+    /** Listeners whose new connections all pass through the {@link PreAuthLimiter}. */
     private ChannelFactory<ServerChannel> listeners(PreAuthLimiter preAuthLimiter) {
         return () -> {
             ServerChannel listener = epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
@@ -71,7 +71,7 @@ public final class Transport implements AutoCloseable {
         };
     }
 
-    /** As many again may wait in the lobby, and the log and the index must still be able to open their files. */
+    /** As many again may wait to authenticate, and the log and the index must still be able to open their files. */
     public static int mostConnections() {
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()

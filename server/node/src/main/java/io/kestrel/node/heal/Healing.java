@@ -66,7 +66,7 @@ public final class Healing implements AutoCloseable {
         repairer = new LogRepairer(log.repair(), voters, incidents, this::durableIndex, resync);
         repairService = new RepairService(log, this::reportOn, apart);
         repairService.serveOn(network);
-        var mending = new Loop("mender", repairer::turn, config.onFatal());
+        var mending = new Loop("log-repair", repairer::turn, config.onFatal());
         log.repair().onDamage(mending::signal);
         start(mending);
         if (log.recovery().mayHaveLostAcknowledgedData()) {
