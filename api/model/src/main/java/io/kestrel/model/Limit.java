@@ -54,7 +54,8 @@ public record Limit(Query taken, Query returned, long atMost) {
         List<String> common = taken.items().get(0).tags();
         // Hashed, since this runs in the store's serial step and an item may have thousands of tags.
         for (Query.Item item : taken.items().subList(1, taken.items().size()))
-            common = common.stream().filter(new HashSet<>(item.tags())::contains).toList();
+            common =
+                    common.stream().filter(new HashSet<>(item.tags())::contains).toList();
         return common.isEmpty() ? "" : common.get(0);
     }
 

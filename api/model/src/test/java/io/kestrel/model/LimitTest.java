@@ -11,7 +11,8 @@ class LimitTest {
     @Test
     void itsTagIsTheFirstThatEveryItemHas() {
         assertThat(tagOf(Query.tagged("a", "b"))).isEqualTo("a");
-        assertThat(tagOf(Query.tagged("a", "b", "c").or(Query.tagged("c", "b")))).isEqualTo("b");
+        assertThat(tagOf(Query.tagged("a", "b", "c").or(Query.tagged("c", "b"))))
+                .isEqualTo("b");
         assertThat(tagOf(Query.tagged("a").or(Query.tagged("b")))).isEmpty();
         assertThat(tagOf(Query.ofTypes("Sold"))).isEmpty();
     }
@@ -20,8 +21,11 @@ class LimitTest {
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void findingItsTagDoesNotCompareEveryPair() {
-        List<String> tags = IntStream.range(1_000_000, 1_600_000).mapToObj(Integer::toString).toList();
-        assertThat(tagOf(Query.of(new Query.Item(List.of(), tags)).or(Query.tagged("1599999")))).isEqualTo("1599999");
+        List<String> tags = IntStream.range(1_000_000, 1_600_000)
+                .mapToObj(Integer::toString)
+                .toList();
+        assertThat(tagOf(Query.of(new Query.Item(List.of(), tags)).or(Query.tagged("1599999"))))
+                .isEqualTo("1599999");
     }
 
     private static String tagOf(Query taken) {

@@ -2,7 +2,6 @@ package io.kestrel.index;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.index.query.WalkedBalances;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
@@ -16,6 +15,7 @@ import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.query.LayeredView;
+import io.kestrel.index.query.WalkedBalances;
 import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;

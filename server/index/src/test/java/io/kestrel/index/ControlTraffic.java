@@ -49,7 +49,8 @@ final class ControlTraffic {
             default ->
                 new ControlRecord.KeyClosed(
                         names.newKey(),
-                        new AppendResult.Declined(reason(name), Position.of(history.head().position()), false));
+                        new AppendResult.Declined(
+                                reason(name), Position.of(history.head().position()), false));
         };
     }
 
@@ -62,7 +63,10 @@ final class ControlTraffic {
     }
 
     private List<String> types(int least) {
-        return Stream.generate(names::type).limit(random.nextInt(least, 3)).distinct().toList();
+        return Stream.generate(names::type)
+                .limit(random.nextInt(least, 3))
+                .distinct()
+                .toList();
     }
 
     /** Asks for the rules, a closed key, a balance and a page of tags. */
@@ -90,7 +94,8 @@ final class ControlTraffic {
     }
 
     private static long count(History history, List<String> types, String tag, long after, long through) {
-        return history.matches(Query.of(new Query.Item(types, List.of(tag))), after, through, false).count();
+        return history.matches(Query.of(new Query.Item(types, List.of(tag))), after, through, false)
+                .count();
     }
 
     /** A page may also hold tags that came after the view, but it may skip none that came before. */

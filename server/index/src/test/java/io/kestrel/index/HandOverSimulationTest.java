@@ -48,7 +48,11 @@ class HandOverSimulationTest {
     @ParameterizedTest(name = "-Dkestrel.seed={0}")
     @MethodSource("fewerSeeds")
     void withControlRecordsOnRocksDb(long seed, @TempDir Path folder) {
-        run("withControlRecordsOnRocksDb", seed, new HandOverSimulation(seed, new RealFiles(folder)).withControlRecords(), LONG_RUN_STEPS);
+        run(
+                "withControlRecordsOnRocksDb",
+                seed,
+                new HandOverSimulation(seed, new RealFiles(folder)).withControlRecords(),
+                LONG_RUN_STEPS);
     }
 
     @Test

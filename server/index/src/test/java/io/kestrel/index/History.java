@@ -1,21 +1,21 @@
 package io.kestrel.index;
 
-import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.model.Rule;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.stream.Stream;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A log in a list, which answers every question by a plain scan. */
@@ -80,13 +80,14 @@ public final class History {
 
     /** Every tag through this position, in no order. */
     Stream<String> tags(long through) {
-        return events.stream().limit(through - origin.position()).flatMap(event -> event.tags().stream()).distinct();
+        return events.stream()
+                .limit(through - origin.position())
+                .flatMap(event -> event.tags().stream())
+                .distinct();
     }
 
     List<Batch> after(ChainHead head) {
-        return batches.stream()
-                .filter(batch -> head.isBefore(batch.head()))
-                .toList();
+        return batches.stream().filter(batch -> head.isBefore(batch.head())).toList();
     }
 
     /** Newest first if backwards. */

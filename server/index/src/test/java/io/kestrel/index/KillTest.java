@@ -2,8 +2,6 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -13,8 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills a real process while it flushes and compacts as fast as it can. */
 @Tag("slow")
@@ -24,7 +23,8 @@ class KillTest {
 
     @ParameterizedTest(name = "with control records: {0}")
     @ValueSource(booleans = {false, true})
-    void aKilledIndexReopensAtABatchWithTheRightAnswersAndLeavesNoLitter(boolean control, @TempDir Path root) throws Exception {
+    void aKilledIndexReopensAtABatchWithTheRightAnswersAndLeavesNoLitter(boolean control, @TempDir Path root)
+            throws Exception {
         Path folder = root.resolve("index");
         Path temporary = Files.createDirectory(root.resolve("tmp"));
         var history = new History(ChainHead.EMPTY);
@@ -60,7 +60,8 @@ class KillTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         Writer.class.getName(),
-                        folder.toString(), String.valueOf(control))
+                        folder.toString(),
+                        String.valueOf(control))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try (var progress = writer.inputReader(StandardCharsets.UTF_8)) {

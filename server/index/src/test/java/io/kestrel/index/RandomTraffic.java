@@ -2,10 +2,9 @@ package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.batch.ControlRecord;
-import org.jspecify.annotations.Nullable;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
@@ -18,6 +17,7 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Events and questions that lean on the awkward cases: hot and rare names, names that extend each other, odd bytes. */
 final class RandomTraffic {

@@ -28,7 +28,9 @@ class UncodedBalanceTest {
     void onlyWhatIsNewIsWalkedAndOlderViewsKeepTheirOwnAnswer() {
         add(history.append(
                 "filler",
-                IntStream.range(0, TypeCodes.MAX).mapToObj(n -> Event.of("Filler" + n)).toArray(Event[]::new)));
+                IntStream.range(0, TypeCodes.MAX)
+                        .mapToObj(n -> Event.of("Filler" + n))
+                        .toArray(Event[]::new)));
         for (int order = 0; order < 3000; order++)
             add(history.append("order-" + order, held(), held(), Event.of("Released", "show")));
         IndexView older = index.view();

@@ -2,28 +2,28 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.model.Rule;
-import io.kestrel.model.AppendResult;
-import java.util.Objects;
-import java.nio.ByteBuffer;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.EntrySource;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
 import io.kestrel.model.StoredEvent;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -131,7 +131,8 @@ final class ExpectedLog {
     private void assertEachHeadLeadsToTheNext(SegmentLog log) {
         for (long index = 1; index <= lastIndex(); index++) {
             if (chainAt(index).equals(chainAt(index - 1))) continue;
-            Batch next = Objects.requireNonNull(log.batchesAfter(chainAt(index - 1)).next());
+            Batch next =
+                    Objects.requireNonNull(log.batchesAfter(chainAt(index - 1)).next());
             same(ByteBuffer.wrap(entry(index).payload()), ByteBuffer.wrap(next.bytes()));
         }
         assertThat(log.batchesAfter(head()).next()).isNull();

@@ -3,7 +3,6 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.caller;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Abandoned;
@@ -27,6 +26,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleViolations.Violation;
 import io.kestrel.node.ScriptedConsensus.Proposal;
+import io.kestrel.node.admission.MemoryAccount;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -281,14 +281,19 @@ class LimitsAndRulesTest {
 
     @Test
     void anAppendPaysForTheBalancesThatRulesGiveIt() {
-        Append wide = Append.of(IntStream.range(0, 2000).mapToObj(i -> held("seat:" + i)).toList());
+        Append wide = Append.of(
+                IntStream.range(0, 2000).mapToObj(i -> held("seat:" + i)).toList());
         var share = new MemoryAccount(2 << 20, 0).newGroup(false).newShare();
         for (int rule = 0; rule < 4; rule++) change(RuleChange.set(Rule.onPrefix("rule" + rule, "seat:", 9, "Held")));
-        assertThat(node.store().append(Group.of(wide), caller().holding(share.open())).join())
+        assertThat(node.store()
+                        .append(Group.of(wide), caller().holding(share.open()))
+                        .join())
                 .hasOnlyElementsOfType(Refused.class);
 
         for (int rule = 1; rule < 4; rule++) change(RuleChange.remove("rule" + rule));
-        assertThat(node.store().append(Group.of(wide), caller().holding(share.open())).join())
+        assertThat(node.store()
+                        .append(Group.of(wide), caller().holding(share.open()))
+                        .join())
                 .hasOnlyElementsOfType(Committed.class);
     }
 

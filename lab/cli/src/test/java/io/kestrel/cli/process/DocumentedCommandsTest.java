@@ -48,6 +48,13 @@ class DocumentedCommandsTest {
         assertThat(Links.brokenIn(Guide.ROOT.resolve(guide.toString()))).isEmpty();
     }
 
+    /** A test that lies outside every module is never run, and nothing says so. */
+    @Test
+    void everyFolderOfSourcesIsAModule() {
+        for (String parent : List.of(".", "api", "server", "clients", "integrations", "examples", "lab"))
+            assertThat(Guide.ROOT.resolve(parent).resolve("src")).doesNotExist();
+    }
+
     @Test
     void everyModuleHasAReadmeWhoseLinksLeadSomewhere() {
         List<Path> readmes = MODULE.matcher(Guide.read(Guide.ROOT.resolve("pom.xml")))

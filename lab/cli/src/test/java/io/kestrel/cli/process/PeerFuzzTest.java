@@ -3,14 +3,6 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import io.kestrel.protocol.RuleWire;
-import io.kestrel.model.Append;
-import io.kestrel.model.Event;
-import io.kestrel.model.Limit;
-import io.kestrel.model.Limits;
-import io.kestrel.model.Query;
-import io.kestrel.model.Rule;
-import io.kestrel.model.RuleChange;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
@@ -18,10 +10,18 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.disks.Mutations;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Member;
+import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -78,7 +78,9 @@ class PeerFuzzTest extends RealProcessTest {
         }
 
         byte[] malformed = ruleChange(RuleChange.set(RULE.less("Taken")));
-        attacker.call(address, PeerServices.APPEND, malformed, PATIENCE).exceptionally(_ -> null).join();
+        attacker.call(address, PeerServices.APPEND, malformed, PATIENCE)
+                .exceptionally(_ -> null)
+                .join();
 
         committed(client().append(sale("A2", "bo")));
         assertThat(logOfEveryNode()).startsWith(before.toArray(StoredEvent[]::new));

@@ -14,7 +14,11 @@ class ScheduleTest {
 
     @Test
     void theFirstEditionKeepsItsFaultsTheirOrderAndTheirReach() {
-        assertThat(String.join(" ", Fault.of(Edition.V1).stream().map(fault -> fault + ":" + fault.reach()).toList()))
+        assertThat(String.join(
+                        " ",
+                        Fault.of(Edition.V1).stream()
+                                .map(fault -> fault + ":" + fault.reach())
+                                .toList()))
                 .isEqualToIgnoringWhitespace("""
                 KILL:ANY POLITE_STOP:ANY FREEZE:ANY PARTITION:ANY
                 LEADER_ISOLATED:LEADER LEADER_AFTER_LEADER:ALL ONE_WAY_PARTITION:ANY PARTIAL_PARTITION:ANY
@@ -28,9 +32,12 @@ class ScheduleTest {
 
     @Test
     void aRecordedSeedDrawsTheSameEpisodes() {
-        var schedule = new Schedule(Fault.of(Edition.V1), RoundDice.of(RECORDED_SEED).faults());
+        var schedule =
+                new Schedule(Fault.of(Edition.V1), RoundDice.of(RECORDED_SEED).faults());
 
-        assertThat(String.join("\n", Stream.generate(() -> episode(schedule)).limit(30).toList())).isEqualTo("""
+        assertThat(String.join(
+                        "\n", Stream.generate(() -> episode(schedule)).limit(30).toList()))
+                .isEqualTo("""
                 [1572, DAMAGE_EVERYWHERE, 795, FOLLOWER_LAGS, 3413]
                 [1519, KILL, 514, POWER_LOSS, 3897]
                 [1057, TORN_WRITES, 523, FLIPPED_BIT, 1078]
@@ -73,7 +80,8 @@ class ScheduleTest {
     }
 
     private static String episode(Schedule schedule) {
-        List<Object> drawn = new ArrayList<>(List.of(schedule.restBeforeEpisode().toMillis(), schedule.firstOfEpisode()));
+        List<Object> drawn =
+                new ArrayList<>(List.of(schedule.restBeforeEpisode().toMillis(), schedule.firstOfEpisode()));
         for (int more = schedule.furtherFaults(); more > 0; more--)
             drawn.addAll(List.of(schedule.restBeforeFurtherFault().toMillis(), schedule.furtherFault()));
         drawn.add(schedule.lengthOfEpisode().toMillis());

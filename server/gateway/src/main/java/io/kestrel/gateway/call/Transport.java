@@ -59,7 +59,7 @@ public final class Transport implements AutoCloseable {
         return loops;
     }
 
-    /** Listeners whose new connections all pass through the {@link PreAuthLimiter}. */
+    /** Listeners whose new connections all pass through the {@code PreAuthLimiter}. */
     private ChannelFactory<ServerChannel> listeners(PreAuthLimiter preAuthLimiter) {
         return () -> {
             ServerChannel listener = epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();

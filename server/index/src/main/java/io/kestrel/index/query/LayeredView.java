@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A view is only a position. Each question finds out afresh which events are in memory and which in the files. */
 public record LayeredView(
-        IndexHead end, long originPosition, MemtableList memory, IndexFiles files, TypeCodes typeCodes, WalkedBalances walked)
+        IndexHead end,
+        long originPosition,
+        MemtableList memory,
+        IndexFiles files,
+        TypeCodes typeCodes,
+        WalkedBalances walked)
         implements IndexView {
     private static final long[] NOTHING = {};
 
@@ -63,8 +68,10 @@ public record LayeredView(
 
     private long walkedBalance(WalkedBalances.Question question) {
         WalkedBalances.Known known = walked.get(question);
-        // A newer view may have left the answer. The index has reached that far, so the events between can be taken off.
-        if (known != null && known.through() >= head()) return known.balance() - walk(question, head(), known.through());
+        // A newer view may have left the answer. The index has reached that far, so the events between can be taken
+        // off.
+        if (known != null && known.through() >= head())
+            return known.balance() - walk(question, head(), known.through());
         long balance = known == null
                 ? walk(question, originPosition, head())
                 : known.balance() + walk(question, known.through(), head());

@@ -1,6 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.model.Limits;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.kestrel.consensus.Consensus;
@@ -13,6 +12,7 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;

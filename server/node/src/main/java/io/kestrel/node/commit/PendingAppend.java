@@ -1,7 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.model.Rule;
-import io.kestrel.model.RuleSet;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -13,7 +11,9 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
+import io.kestrel.model.RuleSet;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;

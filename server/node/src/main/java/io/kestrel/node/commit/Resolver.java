@@ -1,6 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.model.RuleSet;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -8,6 +7,7 @@ import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
+import io.kestrel.model.RuleSet;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
@@ -56,11 +56,7 @@ final class Resolver {
         try {
             IndexView view = indexed.view();
             if (commitLoop.isBacklogged() || !isSmall(pending)) resolveInPool(pending, false);
-            else
-                passOn(
-                        pending,
-                        briefly(view, history -> advance(pending, history, view)),
-                        false);
+            else passOn(pending, briefly(view, history -> advance(pending, history, view)), false);
         } catch (OutOfTimeException _) {
             resolveInPool(pending, false);
         } catch (RuntimeException failure) {
@@ -122,10 +118,7 @@ final class Resolver {
                     while (commitLoop.isBacklogged() && !pending.isAnswered()) LockSupport.parkNanos(BACKLOG_NANOS);
                     if (pending.isAnswered()) return pending;
                     IndexView view = indexed.view();
-                    passOn(
-                            pending,
-                            advance(pending, new IndexHistory(view), view),
-                            headIsConfirmed);
+                    passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
                     return pending;
                 })
                 .whenComplete((_, failure) -> {

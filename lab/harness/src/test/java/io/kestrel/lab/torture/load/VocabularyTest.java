@@ -16,7 +16,9 @@ class VocabularyTest {
         for (int i = 0; i < 1_000; i++) {
             Event event = words.anyEvent(dice);
             drawn.append(event.type()).append(event.tags());
-            words.anyQuery(dice).items().forEach(item -> drawn.append(item.types()).append(item.tags()));
+            words.anyQuery(dice)
+                    .items()
+                    .forEach(item -> drawn.append(item.types()).append(item.tags()));
         }
 
         assertThat(drawn.toString().hashCode()).isEqualTo(354668769);
