@@ -147,6 +147,10 @@ class PowerLossTest {
 
     @Test
     void whateverBecomesOfTheLatestWritesTheIndexIsRightOrSaysThatItMustBeRebuilt() throws IOException {
+        cutThePowerAgainAndAgain();
+    }
+
+    private void cutThePowerAgainAndAgain() throws IOException {
         Path folder = root.resolve("index");
         int survived = 0;
         int rebuilt = 0;
@@ -176,7 +180,7 @@ class PowerLossTest {
     @Test
     void closedKeysAndRulesAreRightTooWhateverBecomesOfTheLatestWrites() throws IOException {
         traffic.withControlRecords();
-        whateverBecomesOfTheLatestWritesTheIndexIsRightOrSaysThatItMustBeRebuilt();
+        cutThePowerAgainAndAgain();
     }
 
     /** Where the manifest's last record begins. A flush writes two, and syncs the first before the second. */
