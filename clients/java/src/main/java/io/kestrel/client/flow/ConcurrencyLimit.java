@@ -49,6 +49,7 @@ public final class ConcurrencyLimit {
     private int served;
     private int waitingBefore;
     private int growingPeriods;
+    private long calmPeriods = PERIODS_OF_GRACE;
     private boolean overloaded;
     private volatile boolean full;
     private volatile boolean refusedLately;
@@ -89,8 +90,9 @@ public final class ConcurrencyLimit {
         if (prompt && !isCongested() && !waiting.isEmpty()) limit++;
     }
 
+    /** It is no excuse if the cluster was overloaded just before. */
     public void onNewLeader() {
-        growingPeriods = -PERIODS_OF_GRACE;
+        if (calmPeriods >= PERIODS_OF_GRACE / 2) growingPeriods = -PERIODS_OF_GRACE;
     }
 
     /** By the clock, since a loop that is overloaded itself ticks late. */
@@ -135,6 +137,7 @@ public final class ConcurrencyLimit {
         growingPeriods = grew || growingPeriods < 0 ? growingPeriods + 1 : 0;
         boolean tooLong = growingPeriods >= GROWING_PERIODS && waiting.size() > BEARABLE_PERIODS_OF_WORK * served;
         overloaded = tooLong || refusedLately;
+        calmPeriods = overloaded ? 0 : calmPeriods + 1;
         refusedLately = false;
         // Serving the oldest would keep every later call waiting for seconds after the load has eased.
         while (overloaded && waiting.size() > limit) waiting.remove().giveUp(OVERLOADED);

@@ -147,6 +147,17 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void aNewLeaderExcusesNoOverloadThatBeganBeforeIt() {
+        congest();
+        run(3 * CAPACITY, 30);
+        run(0, 10);
+
+        limit.onNewLeader();
+
+        assertThat(run(3 * CAPACITY, 30)).isPositive();
+    }
+
+    @Test
     void aPauseOfTheClientItselfExcusesNoOverload() {
         congest();
         offer(1);
