@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -378,6 +379,15 @@ class DecideTest {
         own.close();
 
         assertThat(crowd).map(CompletableFuture::join).allMatch(Failed.class::isInstance);
+    }
+
+    @Test
+    void aDecisionsAppendDoesNotWaitBehindDecisionsThatHaveNotBegun() {
+        together(
+                client,
+                IntStream.range(0, 200).mapToObj(page -> edit("page:" + page)).toList());
+
+        assertThat(cluster.received(request -> true).subList(0, 50)).anyMatch(Wire.Request::hasAppend);
     }
 
     @Test

@@ -39,6 +39,11 @@ public final class ConcurrencyLimit {
     private final Latency reads = new Latency();
     private int limit = INITIAL;
     private int mostInFlight;
+
+    /** Those in flight that have started since the last review. */
+    private int startedLately;
+
+    private long reviews;
     private int inFlight;
     private long queueNanos;
     private long reviewedNanos;
@@ -112,17 +117,23 @@ public final class ConcurrencyLimit {
                 reads.doubtTheQuickest();
             }
         } else if (!waiting.isEmpty()) {
-            limit = Math.max(limit, inFlight + (meanNanos < 0 && !isCongested() ? inFlight : 1));
+            // Those that have had their places since the last review wait for something else than a queue.
+            int stuck = inFlight - startedLately;
+            int more = isCongested() ? 0 : overloaded ? stuck : Math.max(inFlight / 2, 3 * stuck);
+            limit = Math.max(limit, inFlight + 1 + more);
         } else {
             limit = Math.min(limit, Math.max(Math.max(INITIAL, 2 * mostInFlight), limit / 4 * 3));
         }
         mostInFlight = inFlight;
+        startedLately = 0;
+        reviews++;
         waiting.forgetServedTags();
         if (shedsExcess && nowNanos - periodBeganNanos >= PERIOD_NANOS) watchForOverload();
         startWaiting();
     }
 
-    void onReleased() {
+    void onReleased(Task task) {
+        if (task.startedAfterReview == reviews) startedLately--;
         inFlight--;
         served++;
         if (!waiting.isEmpty()) startWaiting();
@@ -171,6 +182,8 @@ public final class ConcurrencyLimit {
 
     private void start(Task task) {
         mostInFlight = Math.max(mostInFlight, ++inFlight);
+        startedLately++;
+        task.startedAfterReview = reviews;
         task.limit = this;
         task.start();
     }

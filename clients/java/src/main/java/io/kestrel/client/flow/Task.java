@@ -18,6 +18,7 @@ public abstract class Task {
     ConcurrencyLimit limit;
 
     long queuedNanos;
+    long startedAfterReview;
     long rank;
     long arrival;
 
@@ -48,7 +49,7 @@ public abstract class Task {
     public final void releasePlace() {
         ConcurrencyLimit held = limit;
         limit = null;
-        if (held != null) held.onReleased();
+        if (held != null) held.onReleased(this);
     }
 
     /** It is over. */

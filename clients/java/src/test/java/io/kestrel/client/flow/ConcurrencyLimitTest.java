@@ -60,6 +60,15 @@ class ConcurrencyLimitTest {
 
     @Test
     void anOutageSoonHoldsNoCallBack() {
+        offer(5_000);
+
+        for (int review = 0; review < 8; review++) pass(100);
+
+        assertThat(sent).hasSize(5_000);
+    }
+
+    @Test
+    void anOutageEndsAnEarlierCongestionToo() {
         congest();
         offer(5_000);
 
@@ -69,13 +78,15 @@ class ConcurrencyLimitTest {
     }
 
     @Test
-    void callsThatAreHeldForTheirTurnDoNotBlockTheRest() {
-        offer(4 * ConcurrencyLimit.INITIAL);
+    void callsThatAreHeldForTheirTurnGiveUpTheirPlacesWhileOthersAreAnswered() {
+        offer(125);
 
-        pass(100);
-        pass(100);
+        for (int review = 0; review < 5; review++) {
+            limit.onAnswer(true, MILLI);
+            pass(100);
+        }
 
-        assertThat(sent).hasSize(4 * ConcurrencyLimit.INITIAL);
+        assertThat(sent).hasSize(125);
     }
 
     @Test
