@@ -29,7 +29,8 @@ final class LiveSubscription implements Subscription {
 
     @Override
     public Delivery next(PageGate gate) {
-        long progressDueNanos = System.nanoTime() + PROGRESS_NANOS;
+        // Rounded to 17 ms, so that many idle subscriptions report together and share the waking of threads.
+        long progressDueNanos = (System.nanoTime() + PROGRESS_NANOS) & -(1L << 24);
         while (true) {
             boolean nothingToRead = caughtUp && waitInHub(progressDueNanos);
             if (subscriber.shortcutFailure instanceof RuntimeException failure) throw failure;
