@@ -115,6 +115,10 @@ public final class PostingBlock implements PostingRun {
         return new PostingBlock(after, earlier, postings, countThrough(position), false);
     }
 
+    public boolean covers(long position) {
+        return size > 0 && after < position && position <= through();
+    }
+
     public boolean isSealed() {
         return sealed;
     }

@@ -123,19 +123,33 @@ public final class IndexFiles {
         return kept ? database.newSeeker() : database.oneOffSeeker();
     }
 
-    /** The sealed block that covers a position, which lies before a tail that was read before the seeker was made. */
-    public PostingBlock sealedBlock(Name term, long position, IndexStore.Seeker seeker) {
+    /**
+     * The sealed block that covers a position, which lies before a tail that was read before the seeker was made.
+     *
+     * @param last what this seeker found last. A step to a neighbour costs much less than a seek, which asks every run.
+     */
+    public PostingBlock sealedBlock(Name term, long position, IndexStore.Seeker seeker, @Nullable PostingBlock last) {
         beginRead();
         byte[] target = blockKey(term.bytes, position);
-        int prefix = target.length - Long.BYTES;
+        if (last != null) {
+            boolean forwards = position > last.through();
+            long beyond = forwards ? position - last.through() - 1 : last.after() - position;
+            if (beyond <= (last.through() - last.after()) / 2
+                    && seeker.scanNeighbour(forwards, blocks -> blockAt(blocks.key(), target, blocks)) instanceof PostingBlock next
+                    && next.covers(position)) return next;
+        }
         return seeker.scan(target, blocks -> {
-            byte[] key = blocks.key();
-            if (key != null && key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix)) {
-                PostingBlock block = PostingBlock.decode(blocks.value(), true);
-                if (block.size() > 0 && block.after() < position && position <= block.through()) return block;
-            }
+            PostingBlock block = blockAt(blocks.key(), target, blocks);
+            if (block.covers(position)) return block;
             throw new DamagedIndexException("the block of postings at position " + position + " is missing");
         });
+    }
+
+    /** Empty unless the key is of the target's term. */
+    private static PostingBlock blockAt(byte @Nullable [] key, byte[] target, IndexStore.Entries blocks) {
+        int prefix = target.length - Long.BYTES;
+        boolean sameTerm = key != null && key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix);
+        return sameTerm ? PostingBlock.decode(blocks.value(), true) : PostingBlock.EMPTY;
     }
 
     /** The length comes first, so that one term's blocks lie together even if another's name begins with its own. */

@@ -18,6 +18,7 @@ final class TermHistory {
     private final IndexFiles files;
     private final QueryEvaluation question;
     private @Nullable Seeker seeker;
+    private @Nullable PostingBlock lastSealed;
     private @Nullable Tail end;
     private @Nullable Tail whole;
 
@@ -78,7 +79,9 @@ final class TermHistory {
         PostingBlock newest = tailFor(position).block();
         if (position > newest.after()) return newest;
         if (seeker == null) seeker = question.newSeeker();
-        return files.sealedBlock(term, position, seeker);
+        if (lastSealed == null || !lastSealed.covers(position))
+            lastSealed = files.sealedBlock(term, position, seeker, lastSealed);
+        return lastSealed;
     }
 
     /** The summary if there is one that covers this position, and otherwise the whole tail. */

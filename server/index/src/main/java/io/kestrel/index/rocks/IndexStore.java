@@ -35,6 +35,11 @@ public interface IndexStore extends AutoCloseable {
     interface Seeker extends AutoCloseable {
         <T> T scan(byte[] firstKey, Scan<T> scan);
 
+        /** Scans from the key after the last scan's, or the one before. Null if it has kept no place. */
+        default <T> @Nullable T scanNeighbour(boolean forwards, Scan<T> scan) {
+            return null;
+        }
+
         @Override
         default void close() {}
     }

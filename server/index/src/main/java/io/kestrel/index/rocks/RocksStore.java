@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
@@ -127,6 +128,18 @@ public final class RocksStore implements IndexStore {
                     iterator.seek(firstKey);
                     return scan.over(new Iterated(iterator));
                 });
+            }
+
+            @Override
+            public <T> @Nullable T scanNeighbour(boolean forwards, Scan<T> scan) {
+                return call(_ -> {
+                            if (iterator == null || !iterator.isOwningHandle() || !iterator.isValid())
+                                return Optional.<T>empty();
+                            if (forwards) iterator.next();
+                            else iterator.prev();
+                            return Optional.of(scan.over(new Iterated(iterator)));
+                        })
+                        .orElse(null);
             }
 
             @Override
