@@ -71,6 +71,8 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [versions](versions.md): agreeing on a protocol and a format
 - [failover](failover.md): changing leader quickly, and only when needed
 - [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits
+- [subscriptions](subscriptions.md): one pass over each batch, for all who wait
+- [costly-queries](costly-queries.md): a long walk keeps its thread, and takes turns
 - [read-replicas](read-replicas.md): a tree that arranges itself
 - [small-nodes](small-nodes.md): staying within 200 MiB, and refusing work rather than dying of it
 

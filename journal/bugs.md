@@ -117,3 +117,6 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Under prefix rules a few appends with many tags ran a 256 MiB node out of memory: their balances were not charged, and the window made postings for each tag. `LimitsAndRulesTest.anAppendPaysForTheBalancesThatRulesGiveIt`, `SliceTest`
 - A balance over a type beyond the first 1,023 walked the tag's whole history at every append, 62 ms for two million events. `UncodedBalanceTest`
 - The leader did not check a forwarded rule change, so a faulty peer could put a malformed rule into the log. `PeerFuzzTest`
+- A thousand idle subscriptions of 17 items took 2.5 cores, since each looked at the index for every batch. `ShortcutTest.aWaitingSubscriptionReadsNothingForEventsThatItDoesNotMatch`
+- A costly query held a shared thread for 250 ms and was then begun again. `ExpensiveQueryTest.aLongWalkIsBegunOnceAndHoldsNoThreadThatItsOwnSenderNeeds`
+- The client sent a costly read to one node after another, and each walked the index for it. `ReadTest.aCostlyReadIsNotBegunAgainOnOtherNodes`

@@ -23,6 +23,22 @@ joining, rebalancing and clients. Cycles are refused by the path of ancestors th
 A joiner that meets stale summaries lands too deep, so every replica moves up when it hears of room. With a fan-out of 2,
 26 replicas started at once reached depth 7, and had the best possible shape (2, 4, 8, 12) 8 s later, after 7 moves.
 
+## A voter feeds one
+
+Followers first fed four replicas each, and at the full rate that slowed three voters fourfold (below). Nothing is shared between children: for each,
+the follower reads the entries from its log, copies them twice, and on a real network compresses them, on the cores that answer every decision's read.
+Sharing that work would need children that ask in step, and would still send four copies. So a voter now feeds one replica, which fans out.
+
+Ten replicas of three voters, at 4,800 appends a second on one busy machine, where nothing is compressed. A follower, for each event:
+
+| Its children | Bytes sent | Bytes allocated | µs |
+|---|--:|--:|--:|
+| 4 | 1,586 | 12,800 | 81 |
+| 1 | 407 | 5,400 | 67 |
+
+Subscribers' p99 was 49 and 47 ms. The first run also had the older subscriptions, which ran on the replicas in both. The tree is one level deeper.
+The full rate on separate machines has not been run since.
+
 ## Pull, and in waves
 
 A child asks for what follows its last entry, and the answer waits until there is something. The request is the flow

@@ -135,7 +135,8 @@ public final class IndexFiles {
             boolean forwards = position > last.through();
             long beyond = forwards ? position - last.through() - 1 : last.after() - position;
             if (beyond <= (last.through() - last.after()) / 2
-                    && seeker.scanNeighbour(forwards, blocks -> blockAt(blocks.key(), target, blocks)) instanceof PostingBlock next
+                    && seeker.scanNeighbour(forwards, blocks -> blockAt(blocks.key(), target, blocks))
+                            instanceof PostingBlock next
                     && next.covers(position)) return next;
         }
         return seeker.scan(target, blocks -> {
@@ -148,7 +149,8 @@ public final class IndexFiles {
     /** Empty unless the key is of the target's term. */
     private static PostingBlock blockAt(byte @Nullable [] key, byte[] target, IndexStore.Entries blocks) {
         int prefix = target.length - Long.BYTES;
-        boolean sameTerm = key != null && key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix);
+        boolean sameTerm =
+                key != null && key.length == target.length && Arrays.equals(key, 0, prefix, target, 0, prefix);
         return sameTerm ? PostingBlock.decode(blocks.value(), true) : PostingBlock.EMPTY;
     }
 
