@@ -374,9 +374,13 @@
               <skip>${mutate.skip}</skip>
               <targetClasses>${mutate.classes}</targetClasses>
               <targetTests>${mutate.tests}</targetTests>
+              <!-- A test that expects a failure would kill mutants for the wrong reason. -->
+              <excludedGroups>planted</excludedGroups>
               <mutators>STRONGER</mutators>
+              <!-- A timeout counts as a kill, so a busy machine must not cause one. -->
+              <timeoutFactor>4</timeoutFactor>
               <outputFormats>HTML,XML</outputFormats>
-              <jvmArgs>-Xmx1g,-XX:+UseSerialGC,-Djunit.jupiter.execution.parallel.enabled=false</jvmArgs>
+              <jvmArgs>-Xmx1g,-XX:+UseSerialGC,-Djunit.jupiter.execution.parallel.enabled=false,-Drejoin.seeds=100,-Dsimulation.short=true</jvmArgs>
               <parseSurefireArgLine>false</parseSurefireArgLine>
             </configuration>
             <executions>

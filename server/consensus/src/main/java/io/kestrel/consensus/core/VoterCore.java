@@ -57,7 +57,7 @@ public final class VoterCore {
         // Rejoin rule 1: the standing from before anything that this request could change.
         Incarnation before = env.rejoin().incarnation();
         long term = env.raft().term();
-        if (heartbeat.term() >= term && heartbeat.resigning()) {
+        if (heartbeat.resigning()) {
             timer.onResigned(heartbeat.leader(), heartbeat.term());
         } else if (heartbeat.term() >= term) {
             timer.onHeartbeat(heartbeat.leader(), heartbeat.term());
@@ -107,7 +107,6 @@ public final class VoterCore {
             onEnd.accept(CHANGE_UNDER_WAY);
         } else {
             change = new MembershipChange(env, leader, command, onEnd);
-            change.tick();
         }
     }
 
@@ -127,7 +126,7 @@ public final class VoterCore {
                 raft.term(),
                 raft.lastEntry(),
                 raft.voters(),
-                leader() != null ? env.id() : Objects.requireNonNullElse(timer.leader(), ""),
+                Objects.requireNonNullElse(timer.leader(), ""),
                 // A vote would queue behind that write, and an election that counted on it would fail.
                 wantsLeader() && !fitness.isWritingSlowly(),
                 fitness.health());

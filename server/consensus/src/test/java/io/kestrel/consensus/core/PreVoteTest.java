@@ -72,6 +72,46 @@ class PreVoteTest {
     }
 
     @Test
+    void aSuspectComesBetweenTheFitAndTheImpaired() {
+        PeerStatus fit = doubter("n1", 3, 5, Health.FIT, THREE);
+        PeerStatus suspect = doubter("n2", 2, 5, Health.SUSPECT, THREE);
+        PeerStatus impaired = doubter("n3", 1, 5, Health.IMPAIRED, THREE);
+
+        assertThat(waitOf(suspect, fit, impaired)).isEqualTo(TIMEOUT / 6 + TIMEOUT);
+        assertThat(waitOf(impaired, fit, suspect)).isEqualTo(TIMEOUT / 6 + 2 * TIMEOUT);
+    }
+
+    @Test
+    void aSoleVoterWaitsForNobody() {
+        assertThat(waitOf(doubter("n1", 1, 5, Health.IMPAIRED, Voters.of(List.of("n1")))))
+                .isZero();
+    }
+
+    @Test
+    void aVoterThatPromisedMoreThanItHoldsDoesNotStand() {
+        PeerStatus level = doubter("n1", 1, 5, Health.FIT, THREE);
+        var promised = new Incarnation(1, Standing.CONFIRMED, LogPoint.START, new LogPoint(6, 1));
+        var laggard =
+                new PeerStatus("n1", promised, level.profile(), 1, level.lastEntry(), THREE, "", true, Health.FIT);
+
+        assertThat(waitOf(laggard, doubter("n2", 2, 5, Health.FIT, THREE), doubter("n3", 3, 5, Health.FIT, THREE)))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void theWaitBeginsAgainWhenSupportIsLost() {
+        PeerStatus own = doubter("n1", 2, 5, Health.FIT, THREE);
+        Map<String, PeerStatus> better = Map.of("n2", doubter("n2", 1, 5, Health.FIT, THREE));
+        var preVote = new PreVote(
+                Quorum.LARGEST_MINORITY, new Rejoin<>("n1", own.incarnation(), Quorum.LARGEST_MINORITY), TIMEOUT);
+
+        preVote.shouldStand(own, better, "n3", 0);
+        preVote.shouldStand(own, Map.of(), "n3", 1);
+
+        assertThat(preVote.shouldStand(own, better, "n3", TIMEOUT)).isFalse();
+    }
+
+    @Test
     void aStalledVoterNeitherStandsNorCounts() {
         PeerStatus stalled = doubter("n1", 1, 1, Health.STALLED, THREE);
         PeerStatus fit = doubter("n2", 2, 1, Health.FIT, THREE);

@@ -6,6 +6,7 @@ import io.kestrel.consensus.rejoin.Simulation.Bug;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +38,7 @@ class SimulationTest {
         "VOTES_ARE_REPEATED, 3",
         "READS_COUNT_EVERYONE, 3"
     })
+    @Tag("planted")
     void aPlantedBugIsCaughtAndItsSeedReplays(Bug bug, int voters) {
         LongFunction<List<String>> run = seed -> new Simulation(seed, voters, 1, bug).run();
 
@@ -61,6 +63,7 @@ class SimulationTest {
 
     @ParameterizedTest
     @EnumSource(names = {"OLD_DISKS_ARE_VOUCHED_FOR", "RAFT_HEARTBEATS_ARE_BELIEVED", "HEARTBEATS_ARE_BELIEVED"})
+    @Tag("planted")
     void aBugPlantedInThoseIsCaught(Bug bug) {
         assertThat(LongStream.range(0, 100_000)
                         .anyMatch(seed -> !new Simulation(seed, 3, 1, bug)

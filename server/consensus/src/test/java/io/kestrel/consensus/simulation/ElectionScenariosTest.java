@@ -3,6 +3,7 @@ package io.kestrel.consensus.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.VoterCore;
 import java.util.ArrayList;
 import java.util.List;
@@ -176,15 +177,106 @@ class ElectionScenariosTest {
         VoterCore core = leader.running().core;
         List<Completion> outcome = new ArrayList<>();
 
+        assertThat(core.heir()).isNull();
         core.retire(() -> outcome.add(Completion.DONE));
         assertThat(core.heir()).isNull();
+        assertThat(one.running().core.heir()).isNull();
         cluster.await("an heir", 10, () -> core.heir() != null);
         assertThat(core.heir()).as("it has run longer").isEqualTo(other.id);
-        cluster.await("the handover", 20, () -> !outcome.isEmpty());
+        assertThat(outcome).isEmpty();
+        cluster.await(
+                "the handover",
+                20,
+                () -> !outcome.isEmpty() || leader.running().raft.appliedTerm() == 2);
 
+        assertThat(outcome).hasSize(1);
         assertThat(leader.running().raft.appliedTerm()).isEqualTo(2);
         assertThat(core.heir()).isNull();
         assertThat(core.knownLeader()).isEqualTo(other.id);
+    }
+
+    @Test
+    void aClosedConnectionStartsThePreVoteOnlyIfItWasTheLeaders() {
+        long polls = cluster.polls;
+        one.running().core.onDisconnected(other.id);
+        assertThat(cluster.polls).isEqualTo(polls);
+
+        one.running().core.onDisconnected(leader.id);
+        assertThat(cluster.polls).isEqualTo(polls + 2);
+    }
+
+    @Test
+    void onlyHeartbeatsOfTheLatestTermKeepALeaderAlive() {
+        cluster.network.isolate(one);
+        cluster.runFor(1000);
+        VoterCore core = one.running().core;
+
+        core.onEntriesFrom(leader.id, 1);
+        assertThat(core.knownLeader())
+                .as("entries go on while a leader's lock is stuck")
+                .isNull();
+        one.running().raft.hearOf(2);
+        assertThat(core.onHeartbeat(new Heartbeat(leader.id, one.id, 1, 0, false))
+                        .term())
+                .isEqualTo(2);
+        assertThat(core.knownLeader()).isNull();
+
+        core.onEntriesFrom(other.id, 3);
+        core.onHeartbeat(new Heartbeat(leader.id, one.id, 2, 0, false));
+        core.onHeartbeat(new Heartbeat(other.id, one.id, 2, 0, true));
+        assertThat(core.knownLeader()).isEqualTo(other.id);
+
+        core.onHeartbeat(new Heartbeat(other.id, one.id, 3, 0, true));
+        core.onHeartbeat(new Heartbeat(other.id, one.id, 3, 0, false));
+        assertThat(core.knownLeader()).as("its last heartbeat overtook another").isNull();
+    }
+
+    @Test
+    void eachElectionThatFailsDoublesTheWaitUpToFourTimeouts() {
+        cluster.network.isolate(one);
+        VoterCore core = one.running().core;
+        cluster.await("it to doubt", 1000, () -> core.status().wantsLeader());
+
+        for (long expected : List.of(300L, 600L, 1200L, 2400L, 2400L)) {
+            core.onElection();
+            assertThat(cluster.await("it to doubt", 5000, () -> core.status().wantsLeader()))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aLeaderThatHasResignedSaysSoBeforeRaftDoes() {
+        VoterCore core = leader.running().core;
+        assertThat(core.resignedTerm()).isZero();
+        cluster.network.isolate(leader);
+
+        cluster.await("it to resign", 2000, () -> core.resignedTerm() == 1);
+
+        assertThat(leader.running().raft.leadingTerm()).isOne();
+        assertThat(core.status().leader()).isEmpty();
+        List<Completion> outcome = new ArrayList<>();
+        core.readIndex(outcome::add);
+        assertThat(outcome).containsExactly(new Completion.TryLater("this node does not lead"));
+    }
+
+    @Test
+    void aVoterWhoseWriteHangsOffersNoVote() {
+        one.diskStalled = true;
+        cluster.runFor(400);
+        leader.kill();
+        cluster.runFor(1500);
+
+        assertThat(cluster.countNotes("stands")).isOne();
+    }
+
+    @Test
+    void aLeaderWithNoFitSuccessorRetiresAtOnce() {
+        one.cannotServe = true;
+        other.cannotServe = true;
+        cluster.runFor(100);
+        List<Completion> outcome = new ArrayList<>();
+        leader.running().core.retire(() -> outcome.add(Completion.DONE));
+        assertThat(outcome).isNotEmpty();
     }
 
     @Test

@@ -83,6 +83,7 @@ class FitnessScenariosTest {
                 .core
                 .onHeartbeat(
                         new Heartbeat(leader.id, one.id, 1, one.running().raft.appliedIndex() + 1025, false));
+        assertThat(one.running().core.impairment()).contains("far behind");
         assertThat(one.health()).isEqualTo(Health.IMPAIRED);
     }
 

@@ -233,6 +233,123 @@ class MembershipScenariosTest {
     }
 
     @Test
+    void aTransferThatAnotherVoterWinsHasFailed() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        one.slowDiskNanos = 200 * Scheduler.MILLISECOND;
+        List<Completion> outcome = cluster.ask(leader, TRANSFER, one.id);
+        cluster.await("an election", 100, () -> cluster.countNotes("stands") == 2);
+        other.running().raft.stand(2, () -> {});
+
+        assertRefused(cluster.awaitEnd(outcome), one.id + " did not take over");
+        assertThat(other.leads()).isTrue();
+    }
+
+    @Test
+    void soHasOneAfterWhichTheSameNodeLeadsAgain() {
+        List<Completion> outcome = cluster.ask(leader, TRANSFER, one.id);
+        cluster.await("an election", 100, () -> cluster.countNotes("stands") == 2);
+        one.kill();
+        leader.running().raft.stepDown();
+        leader.running().raft.stand(2, () -> {});
+
+        assertRefused(cluster.awaitEnd(outcome), "did not take over");
+    }
+
+    @Test
+    void aVoterThatIsAddedAgainMustFirstHaveWhatItMissed() {
+        ask(REMOVE, one.id);
+        cluster.runFor(100);
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        leader.dropsLargePackets = true;
+        int entries = cluster.checker.committedCount();
+
+        cluster.ask(leader, ADD, one.id);
+        cluster.runFor(1000);
+
+        assertThat(cluster.checker.committedCount())
+                .as("its address, and no more")
+                .isEqualTo(entries + 1);
+    }
+
+    @Test
+    void aNewcomerIsNotFedBeforeTheLeadersDiskHasItsAddress() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        Machine newcomer = cluster.newMachine();
+        leader.slowDiskNanos = 250 * Scheduler.MILLISECOND;
+        List<Completion> added = cluster.ask(leader, ADD, newcomer.id);
+
+        cluster.runFor(240);
+        assertThat(newcomer.running().raft.lastIndex()).isZero();
+        assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
+    void whileRaftWaitsForANewcomerItGetsOneBarrierAtATime() {
+        cluster.hasClients = false;
+        Machine newcomer = cluster.newMachine();
+        cluster.ask(leader, ADD, newcomer.id);
+        cluster.await("it to be confirmed", 1000, newcomer::isConfirmed);
+        newcomer.diskStalled = true;
+        cluster.runFor(100);
+        long index = leader.running().raft.lastIndex();
+        cluster.runFor(500);
+        assertThat(leader.running().raft.lastIndex() - index).isEqualTo(10);
+
+        one.diskStalled = true;
+        other.diskStalled = true;
+        cluster.runFor(500);
+        assertThat(leader.running().raft.lastIndex() - index).isEqualTo(11);
+    }
+
+    @Test
+    void nothingIsCalledDoneWhileAnEarlierChangeIsUnfinished() {
+        other.kill();
+        StandInRaft raft = leader.running().raft;
+        raft.changeVoters(raft.term(), List.of(leader.id, other.id), _ -> {});
+
+        assertRefused(ask(REMOVE, one.id), "one at a time");
+    }
+
+    @Test
+    void aRemovalWhoseLeaderIsReplacedMeanwhileEndsOnce() {
+        one.extraDelayNanos = 200 * Scheduler.MILLISECOND;
+        List<Completion> outcome = cluster.ask(leader, REMOVE, other.id);
+        cluster.runFor(50);
+        leader.running().raft.stepDown();
+
+        assertRefused(cluster.awaitEnd(outcome), "the leader changed");
+        cluster.runFor(3000);
+        assertThat(cluster.checker.voters().all()).hasSize(3);
+    }
+
+    @Test
+    void aRequestToANewLeaderWaitsUntilThatHasCommitted() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        leader.kill();
+        cluster.await("a leader", 100, () -> one.leads() || other.leads());
+        one.slowDiskNanos = 100 * Scheduler.MILLISECOND;
+        other.slowDiskNanos = 100 * Scheduler.MILLISECOND;
+
+        assertThat(ask(REMOVE, leader.id)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
+    void aRepeatedRequestSucceedsOnlyIfALaterEntryCommits() {
+        cluster.hasClients = false;
+        cluster.runFor(100);
+        int entries = cluster.checker.committedCount();
+        assertThat(ask(ADD, one.id)).isEqualTo(Completion.DONE);
+        assertThat(cluster.checker.committedCount()).isEqualTo(entries + 1);
+
+        cluster.dropsBarriers = true;
+        assertRefused(ask(ADD, one.id), "Raft refused");
+    }
+
+    @Test
     void aLeaderThatCannotCommitChangesNothing() {
         cluster.hasClients = false;
         cluster.runFor(100);

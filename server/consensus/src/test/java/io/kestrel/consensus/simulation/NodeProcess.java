@@ -142,7 +142,10 @@ final class NodeProcess implements CoreHost, CoreTransport {
     /** A client's fresh read. */
     void read(Consumer<Completion> onEnd) {
         int owed = cluster.checker.committedCount();
+        boolean[] answered = {false};
         core.readIndex(result -> {
+            if (answered[0]) throw new AssertionError("a read was answered twice");
+            answered[0] = true;
             if (result instanceof Completion.Succeeded(long index)) cluster.checker.onRead(machine.id, index, owed);
             onEnd.accept(result);
         });

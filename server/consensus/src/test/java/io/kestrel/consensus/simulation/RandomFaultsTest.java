@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,7 @@ class RandomFaultsTest {
         "APPLIED_COUNTS_AS_DURABLE, confirmed on an old disk",
         "OLD_DISKS_ARE_VOUCHED_FOR, leads without a committed entry"
     })
+    @Tag("planted")
     void aPlantedBugIsCaught(Bug bug, String complaint) {
         assertThat(LongStream.range(0, 5000)
                         .anyMatch(seed -> failureOf(seed, bug).contains(complaint)))

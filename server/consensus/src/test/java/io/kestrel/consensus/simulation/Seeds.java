@@ -8,6 +8,8 @@ final class Seeds {
 
     static LongStream of(long usualCount) {
         long first = Long.getLong("simulation.seed", 0);
-        return LongStream.range(first, first + Long.getLong("simulation.seeds", usualCount));
+        // Mutation tests repeat each run hundreds of times.
+        long count = Boolean.getBoolean("simulation.short") ? Math.max(1, usualCount / 8) : usualCount;
+        return LongStream.range(first, first + Long.getLong("simulation.seeds", count));
     }
 }

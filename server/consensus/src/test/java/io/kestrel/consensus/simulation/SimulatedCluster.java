@@ -109,7 +109,10 @@ final class SimulatedCluster {
     List<Completion> ask(Machine machine, MembershipChange.Kind kind, String id) {
         List<Completion> outcome = new ArrayList<>();
         NodeProcess process = machine.running();
-        process.run(() -> process.core.change(new MembershipChange.Command(kind, id, id), outcome::add));
+        process.run(() -> process.core.change(new MembershipChange.Command(kind, id, id), result -> {
+            if (!outcome.isEmpty()) throw new AssertionError("a request ended twice" + describe());
+            outcome.add(result);
+        }));
         return outcome;
     }
 
