@@ -37,7 +37,7 @@ public final class Gateway implements AutoCloseable {
     public static Gateway start(EventStore store, Administration administration, GatewayOptions options) {
         // Apart, so that an HTTP request and its deadline never wait behind the backlog of a gRPC stream.
         var grpcLoops = new Transport("kestrel-gateway", options.eventLoops());
-        var httpLoops = new Transport("kestrel-http", options.httpLoops());
+        var httpLoops = grpcLoops.sibling("kestrel-http", options.httpLoops());
         var transports = List.of(grpcLoops, httpLoops);
         var admission = new AdmissionControl(store);
         var accessControl = new AccessControl(

@@ -46,7 +46,12 @@ public final class RepliesMessage {
 
     /** The fields that are about the node and not about a request. */
     public void add(Wire.Replies news) {
-        out.raw(news.toByteArray());
+        addFields(news.toByteArray());
+    }
+
+    /** The same, encoded already. */
+    public void addFields(byte[] news) {
+        out.raw(news);
     }
 
     public int sizeBytes() {

@@ -32,6 +32,7 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The event loops of one server: epoll where its native library loads, and NIO elsewhere. */
 public final class Transport implements AutoCloseable {
@@ -50,9 +51,20 @@ public final class Transport implements AutoCloseable {
     private final EventLoopGroup acceptor;
 
     public Transport(String name, int threads) {
+        this(name, threads, null);
+    }
+
+    /** Other loops, with the same thread to accept connections. */
+    public Transport sibling(String name, int threads) {
+        return new Transport(name, threads, acceptor);
+    }
+
+    private Transport(String name, int threads, @Nullable EventLoopGroup sharedAcceptor) {
         IoHandlerFactory io = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         loops = new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), NappingIo.around(io));
-        acceptor = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name + "-acceptor", true), io);
+        acceptor = sharedAcceptor != null
+                ? sharedAcceptor
+                : new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name + "-acceptor", true), io);
     }
 
     public EventLoopGroup loops() {

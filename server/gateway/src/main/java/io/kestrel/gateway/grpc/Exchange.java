@@ -63,7 +63,7 @@ final class Exchange implements GrpcStream.Listener {
 
     private boolean ended;
 
-    Exchange(GrpcStream stream, @Nullable UUID pinned, Permit permit, AdmissionControl admission) {
+    Exchange(GrpcStream stream, @Nullable UUID pinned, Permit permit, AdmissionControl admission, ClusterNews news) {
         this.stream = stream;
         this.loop = stream.connection().channel.eventLoop();
         this.admission = admission;
@@ -71,7 +71,7 @@ final class Exchange implements GrpcStream.Listener {
         this.shedder = stream.lane().shedder();
         this.permit = permit;
         this.pinned = pinned;
-        this.replies = new ReplyBuffer(stream, admission.store(), share.open());
+        this.replies = new ReplyBuffer(stream, admission.store(), news, share.open());
         stream.sendHeaders(null);
     }
 

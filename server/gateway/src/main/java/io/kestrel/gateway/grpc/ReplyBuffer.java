@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the replies of one Exchange stream into as few messages as it can. Only its event loop touches it. */
 final class ReplyBuffer {
     private static final int MESSAGE_BYTES = 256 << 10;
-    private static final long MEMBERS_CHECK_NANOS = 50_000_000;
 
     private static final byte[] OVERLOADED = Wire.Reply.newBuilder()
             .setRefused(ToWire.refused(Unavailable.overloaded().asRefusal()))
@@ -28,27 +27,25 @@ final class ReplyBuffer {
 
     private final GrpcStream stream;
     private final EventStore store;
-    private final String nodeId;
+    private final ClusterNews news;
     /** For the replies that the client has not taken yet. */
     private final Charge unsent;
 
     private @Nullable RepliesMessage message;
-    private @Nullable Member lastLeader;
-    private Wire.Replies leaderNews = Wire.Replies.getDefaultInstance();
+
     private boolean pongDue;
     /** Whether the message holds replies that no request has paid for. */
     private boolean unpaid;
 
     private boolean toldHistory;
     private List<Member> members;
-    private long membersCheckedNanos = System.nanoTime();
 
-    ReplyBuffer(GrpcStream stream, EventStore store, Charge unsent) {
+    ReplyBuffer(GrpcStream stream, EventStore store, ClusterNews news, Charge unsent) {
         this.stream = stream;
         this.store = store;
-        this.nodeId = store.presence().node();
+        this.news = news;
         this.unsent = unsent;
-        this.members = store.members();
+        this.members = news.members();
     }
 
     void add(PendingRequest pending) {
@@ -89,8 +86,7 @@ final class ReplyBuffer {
             full.add(Wire.Replies.newBuilder().setHistory(history.toString()).build());
             toldHistory = true;
         }
-        Member leader = store.leader();
-        if (leader != null && !leader.id().equals(nodeId)) full.add(newsOf(leader));
+        if (news.leaderFields() instanceof byte[] leader) full.addFields(leader);
         if (membersHaveChanged())
             full.add(Wire.Replies.newBuilder().setMembersChanged(true).build());
         stream.send(full.finish());
@@ -119,23 +115,10 @@ final class ReplyBuffer {
         message().add(Wire.Replies.newBuilder().setPong(pong).build());
     }
 
-    private Wire.Replies newsOf(Member leader) {
-        if (!leader.equals(lastLeader)) {
-            lastLeader = leader;
-            leaderNews = Wire.Replies.newBuilder()
-                    .setLeader(Wire.Leader.newBuilder().setId(leader.id()).setGrpcAddress(leader.grpcAddress()))
-                    .build();
-        }
-        return leaderNews;
-    }
-
     /** A client that learnt of new members only when it next asked could be left knowing none that still run. */
     private boolean membersHaveChanged() {
-        long now = System.nanoTime();
-        if (now - membersCheckedNanos < MEMBERS_CHECK_NANOS) return false;
-        membersCheckedNanos = now;
         List<Member> before = members;
-        members = store.members();
+        members = news.members();
         return !members.equals(before);
     }
 

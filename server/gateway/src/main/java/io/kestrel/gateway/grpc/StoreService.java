@@ -26,11 +26,12 @@ final class StoreService {
     private StoreService() {}
 
     static Service bind(AdmissionControl admission) {
+        var news = new ClusterNews(admission.store());
         return new Service(StoreGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .raw(
                         StoreGrpc.getExchangeMethod(),
                         (stream, headers, permit) ->
-                                new Exchange(stream, GrpcHeaders.pinnedHistory(headers), permit, admission))
+                                new Exchange(stream, GrpcHeaders.pinnedHistory(headers), permit, admission, news))
                 .async(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .async(
                         StoreGrpc.getReadMethod(),
