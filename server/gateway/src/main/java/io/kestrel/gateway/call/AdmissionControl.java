@@ -60,6 +60,7 @@ public final class AdmissionControl {
     private final AtomicLong clients = new AtomicLong();
     private final LongAdder unanswered = new LongAdder();
     private final LongAdder shed = new LongAdder();
+    private int unstartedThreads;
     private volatile boolean closing;
 
     private record Groups(MemoryAccount.Group requests, MemoryAccount.Group streams) {
@@ -105,12 +106,13 @@ public final class AdmissionControl {
     Thread newThread(Runnable work, Runnable ifShed) {
         long stamp;
         synchronized (virtualThreads) {
+            unstartedThreads++;
             stamp = virtualThreads.onArrival(System.nanoTime());
         }
         return Thread.ofVirtual().name("kestrel-call").unstarted(() -> {
             boolean late;
             synchronized (virtualThreads) {
-                late = virtualThreads.sheds(stamp);
+                late = virtualThreads.sheds(stamp, --unstartedThreads);
             }
             (late ? ifShed : work).run();
         });

@@ -88,6 +88,10 @@ public final class FairScheduler {
             return shedder;
         }
 
+        public int tasksWaiting() {
+            return tasks.size();
+        }
+
         /** How many other connections wait for a turn. */
         public int othersWaiting() {
             return lanes.size();

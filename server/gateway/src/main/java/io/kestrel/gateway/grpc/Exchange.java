@@ -56,6 +56,7 @@ final class Exchange implements GrpcStream.Listener {
     private final BooleanSupplier takeRequests = this::takeRequests;
 
     private @Nullable UUID pinned;
+    private int waiting;
     private int inFlight;
     private boolean awaitingTurn;
     /** Set once no more requests will be taken. The stream ends this way when those in flight are answered. */
@@ -133,6 +134,7 @@ final class Exchange implements GrpcStream.Listener {
 
     private void enqueue(RequestsReader requests, Charge charge) {
         long nowNanos = System.nanoTime();
+        waiting += requests.remaining();
         backlog.add(new Message(requests, pinned, nowNanos, shedder.onArrival(nowNanos), charge));
         awaitTurn();
     }
@@ -148,7 +150,7 @@ final class Exchange implements GrpcStream.Listener {
         int left = FairScheduler.BYTES_PER_TURN;
         while (left > 0 && stream.isReady() && backlog.peek() instanceof Message message) {
             RequestsReader.Slice request = message.requests().next();
-            if (shedder.sheds(message.stamp())) {
+            if (shedder.sheds(message.stamp(), --waiting)) {
                 admission.countShed();
                 replies.addOverloaded(request.id());
                 left -= REFUSING_BYTES;

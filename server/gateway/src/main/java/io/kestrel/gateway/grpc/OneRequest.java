@@ -75,7 +75,8 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
         // The queue holds the request too, even if the client cancels it.
         arrived.retain();
         stream.lane().add(() -> {
-            if (!started.hasEnded()) begin(started, bytes, shedder.sheds(stamp));
+            if (!started.hasEnded())
+                begin(started, bytes, shedder.sheds(stamp, stream.lane().tasksWaiting()));
             arrived.release();
             return false;
         });

@@ -36,9 +36,6 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final long MOST_DISCARDED_BYTES = 8L * Upload.LARGEST_BODY_BYTES;
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
-    /** With fewer waiting, a long wait was a pause and not an overload. */
-    private static final int LEAST_QUEUE_TO_SHED = 16;
-
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Channel channel;
@@ -177,7 +174,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         long stamp = lane.shedder().onArrival(nowNanos) - (pipelined ? 0 : unreadNanos);
         lane.add(() -> {
             boolean spared = isSpared(next.head());
-            boolean shed = !spared && lane.shedder().sheds(stamp) && lane.othersWaiting() >= LEAST_QUEUE_TO_SHED;
+            boolean shed = !spared && lane.shedder().sheds(stamp, lane.othersWaiting());
             if (channel.isActive())
                 serve(next, Duration.ofNanos(spared ? 0 : unreadNanos + System.nanoTime() - nowNanos), shed);
             else next.release();

@@ -13,6 +13,7 @@ public final class LoadShedder {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final long targetNanos;
+    private final int modestRequests;
     private final boolean shedsStandingQueue;
     private long lastArrivalNanos;
     private long clockNanos = BURST_NANOS;
@@ -21,20 +22,21 @@ public final class LoadShedder {
 
     /** For clients that can send their whole backlog. A queue that stands is then only a bulk loader's window. */
     public LoadShedder() {
-        this(TimeUnit.MILLISECONDS.toNanos(100), false);
+        this(TimeUnit.MILLISECONDS.toNanos(50), 64, false);
     }
 
-    private LoadShedder(long targetNanos, boolean shedsStandingQueue) {
+    private LoadShedder(long targetNanos, int modestRequests, boolean shedsStandingQueue) {
         this.targetNanos = targetNanos;
+        this.modestRequests = modestRequests;
         this.shedsStandingQueue = shedsStandingQueue;
     }
 
     /**
      * For clients with one request to a connection. Their backlog waits out of sight, for a free connection, and drains only
-     * if answers are quick. So a second in which no wait meets the target is an overload too.
+     * if answers are quick. So a second in which no wait meets the target is an overload too, and all count as one client.
      */
     public static LoadShedder forConnectionPools() {
-        return new LoadShedder(TimeUnit.MILLISECONDS.toNanos(20), true);
+        return new LoadShedder(TimeUnit.MILLISECONDS.toNanos(20), 16, true);
     }
 
     /** Work has arrived. Returns the stamp to show to {@link #sheds} when its turn comes. */
@@ -44,9 +46,10 @@ public final class LoadShedder {
         return clockNanos;
     }
 
-    public boolean sheds(long stamp) {
+    /** @param othersWaiting of the same client. One with few is not the cause, and would just send them again. */
+    public boolean sheds(long stamp, int othersWaiting) {
         long waitedNanos = clockNanos - stamp;
-        if (waitedNanos <= targetNanos) {
+        if (waitedNanos <= targetNanos || othersWaiting < modestRequests) {
             lastShortWaitNanos = clockNanos;
             return false;
         }

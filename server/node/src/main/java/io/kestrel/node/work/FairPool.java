@@ -178,7 +178,7 @@ public final class FairPool implements AutoCloseable {
                 client.running++;
                 task = client.tasks.removeFirst();
                 // A stream's stretch waits for all the others by design.
-                shed = client.id != STREAMS && shedder.sheds(task.stamp());
+                shed = client.id != STREAMS && shedder.sheds(task.stamp(), client.tasks.size());
                 offerTurn(client);
                 if (!runnable.isEmpty()) wakeOne();
             } finally {

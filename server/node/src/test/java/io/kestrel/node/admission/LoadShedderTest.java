@@ -33,7 +33,7 @@ class LoadShedderTest {
     void anOverloadLosesOnlyItsExcessAndLeavesNoQueueBehind() {
         offer(3 * CAPACITY, 5_000);
         assertThat(taken).isEqualTo(CAPACITY * 5_000);
-        assertThat(lastWaitMillis).isLessThanOrEqualTo(100);
+        assertThat(lastWaitMillis).isLessThanOrEqualTo(50);
 
         offer(CAPACITY / 2, 200);
         assertThat(lastWaitMillis).isZero();
@@ -66,6 +66,17 @@ class LoadShedderTest {
     }
 
     @Test
+    void aClientThatAsksLittleIsNotRefusedHoweverLongOthersKeepItWaiting() {
+        for (int second = 0; second < 5; second++) {
+            nowMillis += 1_000;
+            arrive(10);
+        }
+        offer(0, 10);
+
+        assertThat(taken).isEqualTo(50);
+    }
+
+    @Test
     void aPauseOfTheProcessShedsNothing() {
         offer(2 * CAPACITY, 100);
         nowMillis += 30_000;
@@ -77,10 +88,9 @@ class LoadShedderTest {
     private void offer(int perMilli, int millis) {
         for (int milli = 0; milli < millis; milli++) {
             nowMillis++;
-            for (int i = 0; i < perMilli; i++)
-                queue.add(new Waiting(shedder.onArrival(TimeUnit.MILLISECONDS.toNanos(nowMillis)), nowMillis));
+            arrive(perMilli);
             for (int left = CAPACITY; left > 0 && queue.poll() instanceof Waiting oldest; ) {
-                if (shedder.sheds(oldest.stamp())) {
+                if (shedder.sheds(oldest.stamp(), queue.size())) {
                     refused++;
                 } else {
                     taken++;
@@ -89,5 +99,10 @@ class LoadShedderTest {
                 }
             }
         }
+    }
+
+    private void arrive(int requests) {
+        for (int i = 0; i < requests; i++)
+            queue.add(new Waiting(shedder.onArrival(TimeUnit.MILLISECONDS.toNanos(nowMillis)), nowMillis));
     }
 }

@@ -44,7 +44,7 @@ class FairPoolTest {
             assertThat(pool.submit(client(2), () -> "answered")).succeedsWithin(Duration.ofSeconds(60));
         diskAnswers.complete(true);
 
-        assertThatThrownBy(greedy.getLast()::join).hasMessageContaining("overloaded");
+        assertThatThrownBy(greedy.get(100)::join).hasMessageContaining("overloaded");
     }
 
     @Test
