@@ -7,6 +7,7 @@ import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ final class ClusterRoute extends Route {
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
     private final ConcurrencyLimit limit;
+    private final SlowReads slowReads = new SlowReads(new SplittableRandom());
     private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
@@ -163,7 +165,9 @@ final class ClusterRoute extends Route {
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
-        limit.reviewIfDue();
+        if (limit.reviewIfDue()
+                && slowReads.shouldLeave(limit.queueNanos(false), limit.queueNanos(true), members.readsAtLeader()))
+            members.tryAnotherReader();
     }
 
     /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether to ask who leads. */

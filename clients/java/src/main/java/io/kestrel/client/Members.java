@@ -97,6 +97,24 @@ final class Members {
         return node.member && node.isResponsive() && !node.isShunned();
     }
 
+    boolean readsAtLeader() {
+        return reader != null && reader.equals(leader);
+    }
+
+    /** Reads are slow, though they are answered. They may be at either of the two, so both change. */
+    void tryAnotherReader() {
+        if (reader != null) reader = insteadOf(reader);
+        if (replicaReader != null) replicaReader = insteadOf(replicaReader);
+    }
+
+    /** Any other of its kind that serves well, or else the same one. */
+    private Node insteadOf(Node slow) {
+        List<Node> others = snapshot.stream()
+                .filter(node -> node.voter == slow.voter && !node.equals(slow) && servesWell(node))
+                .toList();
+        return others.isEmpty() ? slow : others.get(ThreadLocalRandom.current().nextInt(others.size()));
+    }
+
     void reconsiderReader() {
         reader = null;
     }

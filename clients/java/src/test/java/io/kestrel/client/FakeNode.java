@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     final AtomicLong eventsStreamed = new AtomicLong();
 
     volatile boolean voter = true;
+    volatile int readMillis;
 
     /** It hands over, and says to whom. */
     volatile @Nullable FakeNode heir;
@@ -156,6 +158,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                         ToWire.appendResult(cluster.log.append(abandoning).get(0)));
         } else if (request.hasRead()) {
             reads.incrementAndGet();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(readMillis));
             Read read = FromWire.read(request.getRead());
             long head = headFor(read.consistency());
             if (head < 0) return;

@@ -78,6 +78,11 @@ public final class ConcurrencyLimit {
         return queueNanos;
     }
 
+    /** The same for one kind of call before the last review, or negative if none was answered. */
+    public long queueNanos(boolean ofAppends) {
+        return (ofAppends ? appends : reads).meanQueueNanos;
+    }
+
     /** Starts the task now or in its turn, or gives it up. */
     public void offer(Task task) {
         if (inFlight < limit && waiting.isEmpty()) {
@@ -101,9 +106,9 @@ public final class ConcurrencyLimit {
     }
 
     /** By the clock, since a loop that is overloaded itself ticks late. */
-    public void reviewIfDue() {
+    public boolean reviewIfDue() {
         long nowNanos = clock.getAsLong();
-        if (nowNanos - reviewedNanos < TOLERATED_NANOS) return;
+        if (nowNanos - reviewedNanos < TOLERATED_NANOS) return false;
         reviewedNanos = nowNanos;
         long meanNanos = Math.max(appends.takeMeanQueueNanos(), reads.takeMeanQueueNanos());
         if (meanNanos >= 0 || inFlight == 0) queueNanos = Math.max(0, meanNanos);
@@ -130,6 +135,7 @@ public final class ConcurrencyLimit {
         waiting.forgetServedTags();
         if (shedsExcess && nowNanos - periodBeganNanos >= PERIOD_NANOS) watchForOverload();
         startWaiting();
+        return true;
     }
 
     void onReleased(Task task) {

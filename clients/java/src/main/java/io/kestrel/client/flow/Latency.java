@@ -12,6 +12,7 @@ final class Latency {
     private long usualNanos;
     private long sumNanos;
     private int answers;
+    long meanQueueNanos;
 
     /** Returns false if it queued for long, or took much longer than answers have in the last second or so. */
     boolean add(long nanos) {
@@ -24,11 +25,11 @@ final class Latency {
 
     /** The mean since it was last taken, or -1 if nothing was answered. */
     long takeMeanQueueNanos() {
-        long mean = answers == 0 ? -1 : Math.max(0, sumNanos / answers - quickestNanos);
+        meanQueueNanos = answers == 0 ? -1 : Math.max(0, sumNanos / answers - quickestNanos);
         if (answers > 0) usualNanos += (sumNanos / answers - usualNanos) / (usualNanos == 0 ? 1 : 8);
         sumNanos = 0;
         answers = 0;
-        return mean;
+        return meanQueueNanos;
     }
 
     /** Answers are slow with few calls in flight, so the node may be further away than the last one was. */
