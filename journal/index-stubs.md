@@ -60,6 +60,9 @@ Names hash over all pages, so a cache of that size would have been allocated who
 | 20 million | 49.0% | 98.7% | 2,349 |
 | 40 million | 24.5% | 96.2% | 2,349 |
 
+`bench onsale --scale 0.15 --seconds 420 --data-bytes 24` on 8 cores, with 4 GiB of heap, had a drift of 1.38 and a leader of 4,709 MiB. Its tags would have fitted the
+old cache too, so it shows only that growing costs no tail. The run at the full rate is still to do.
+
 ## What failed
 
 A flush that was tried again after its last step had failed updated the stubs twice, so a count of 3 became 6. A review found it, not

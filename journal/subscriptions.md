@@ -25,8 +25,8 @@ batches that have left memory, HTTP and UmaDB's protocol, and an event that lead
 
 `bench onsale --scale 0.2` on 8 cores, one allocation profile each: subscriptions' garbage fell from 7,400 to 1,000 bytes an append. Most of the
 rest is from readers that had fallen behind, on cores that the compiler had filled. Processor time hardly changed: on a follower, the hub and the
-virtual threads went from 4.0 to 2.3 µs an append, and encoding and framing now take 1.2 on the event loops. At `--scale 0.15`, once warm,
-the subscribers' p99 was about 7 ms.
+virtual threads went from 4.0 to 2.3 µs an append, and encoding and framing now take 1.2 on the event loops. At `--scale 0.15`, over 420 s,
+the subscribers' p99 was 8.6 ms.
 
 Idle subscriptions over gRPC, while about 230 appends a second match none of them. Cores of all three nodes, without the compiler, on a busy machine:
 

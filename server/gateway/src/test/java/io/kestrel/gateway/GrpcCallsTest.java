@@ -14,12 +14,14 @@ import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StartupException;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
@@ -35,6 +37,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +160,35 @@ class GrpcCallsTest extends GatewayTest {
             delivery.getEventsList().forEach(event -> seen.add(event.getPosition()));
         } while (delivery.getThrough() < 9);
         assertThat(seen).containsExactly(2L, 3L, 4L, 5L, 6L);
+    }
+
+    /** They are encoded in one array, and each is larger than the client's window. */
+    @Test
+    void liveEventsThatHaveToWaitAreNotOverwrittenByThoseOfAnotherSubscription() {
+        List<Iterator<Wire.Delivery>> streams = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            streams.add(calls.subscribe(ToWire.subscribe(Query.ALL, Position.START, null)));
+            await("the subscription", () -> store.shortcuts.size() == streams.size());
+        }
+        List<String> data = List.of("a".repeat(600_000), "b".repeat(600_000), "c".repeat(600_000));
+
+        for (int i = 0; i < 3; i++) {
+            var event = new StoredEvent(Position.of(1), 0, Event.of("Big").withData(data.get(i)));
+            Predicate<Delivery> shortcut = store.shortcuts.get(i);
+            await("room", () -> shortcut.test(new Delivery(List.of(event), event.position())));
+        }
+
+        for (int i = 0; i < 3; i++) {
+            Wire.Delivery delivery = streams.get(i).next();
+            while (delivery.getEventsCount() == 0) delivery = streams.get(i).next();
+            assertThat(delivery.getEvents(0)
+                            .getEvent()
+                            .getData()
+                            .toStringUtf8()
+                            .chars()
+                            .distinct())
+                    .containsExactly((int) data.get(i).charAt(0));
+        }
     }
 
     @Test

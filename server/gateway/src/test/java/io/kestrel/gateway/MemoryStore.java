@@ -46,6 +46,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A list of events behind a lock, with tiny pages and a few levers for the tests of the servers. */
@@ -55,6 +56,7 @@ final class MemoryStore implements EventStore, Administration {
 
     final UUID history = UUID.randomUUID();
     final AtomicInteger openSubscriptions = new AtomicInteger();
+    final List<Predicate<Delivery>> shortcuts = new CopyOnWriteArrayList<>();
     final AtomicInteger subscriptionsOpened = new AtomicInteger();
     final AtomicInteger pagesRead = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
@@ -353,6 +355,11 @@ final class MemoryStore implements EventStore, Administration {
             this.through = after;
             openSubscriptions.incrementAndGet();
             subscriptionsOpened.incrementAndGet();
+        }
+
+        @Override
+        public void offerTo(Predicate<Delivery> shortcut) {
+            shortcuts.add(shortcut);
         }
 
         @Override
