@@ -120,3 +120,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A thousand idle subscriptions of 17 items took 2.5 cores, since each looked at the index for every batch. `ShortcutTest.aWaitingSubscriptionReadsNothingForEventsThatItDoesNotMatch`
 - A costly query held a shared thread for 250 ms and was then begun again. `ExpensiveQueryTest.aLongWalkIsBegunOnceAndHoldsNoThreadThatItsOwnSenderNeeds`
 - The client sent a costly read to one node after another, and each walked the index for it. `ReadTest.aCostlyReadIsNotBegunAgainOnOtherNodes`
+- `rule check` on three million tags took minutes: every page read through every memtable, also those that the files held. `HandOverSimulationTest` checks the pages.

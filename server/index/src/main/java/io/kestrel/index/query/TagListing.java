@@ -3,13 +3,12 @@ package io.kestrel.index.query;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.Layers;
-import io.kestrel.index.memtable.Memtable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 
-/** Lists tags in the order of their bytes. The files are in that order. The memtables are not, so each is read through. */
+/** Lists tags in the order of their bytes. The files are in that order. The memtables are not, so each that the files lack is read through. */
 final class TagListing {
     private final byte[] prefix;
     private final byte[] after;
@@ -26,7 +25,10 @@ final class TagListing {
         byte[] start = Arrays.compareUnsigned(after, prefix) > 0 ? after : prefix;
         // One more, since the first may be the tag that the last page ended with.
         files.termsFrom(start, limit + 1).forEach(this::offer);
-        for (Memtable memtable : layers.memtables()) memtable.terms.forEachWithPrefix(prefix, this::offer);
+        for (int i = 0; i < layers.memtables().size(); i++) {
+            if (layers.endOf(i) > layers.flushedThrough())
+                layers.memtables().get(i).terms.forEachWithPrefix(prefix, this::offer);
+        }
         return first.stream()
                 .map(name -> new String(name, 1, name.length - 1, StandardCharsets.UTF_8))
                 .toList();
