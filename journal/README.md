@@ -24,14 +24,14 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 | `consensus.raft` | Applier → RaftStateMachine, CatchUpPace → CatchUpRateLimiter, Durability → DurableIndexTracker, OpenNode → JRaftInternals, Rehearsal → LeaderClassPreloader, Services → ConsensusServices, Surroundings → RaftHost |
 | `consensus.rejoin` | Credentials → Incarnation, Grants → VoteGrants |
 | `gateway.access` | Entrance → AccessControl, Lobby → PreAuthLimiter, Pass → TokenState |
-| `gateway.door` | DeclinedException → AdminRejectedException, Desk → AdmissionControl, Scale → SizeEstimator |
+| `gateway.door` | Budget → MemoryAccount (in `node.admission`), DeclinedException → AdminRejectedException, Desk → AdmissionControl, Scale → SizeEstimator |
 | `gateway.grpc` | Decoder → RequestParser, Envelope → RequestsReader, GrpcDoor → GrpcServer, Outbox → ReplyBuffer, Pieces → PageSplitter, Request → ExchangeRequest, Rota → FairScheduler, Ticket → PendingRequest, WireScale → WireSizeEstimator |
-| `gateway.http` | Answers → HttpAnswers, Connection → HttpConnection, HttpDoor → HttpServer, JsonScale → JsonSizeEstimator, Overflow → LoadShedder, Rehearsal → HttpWarmUp |
+| `gateway.http` | Answers → HttpAnswers, Connection → HttpConnection, HttpDoor → HttpServer, JsonScale → JsonSizeEstimator, Rehearsal → HttpWarmUp |
 | `index` | Buckets → BucketCache, Checkpoint → IndexCheckpoint, CompactionPace → CompactionRateLimiter, Database → RocksStore, Evaluation → QueryEvaluation, FlushPace → FlushRateLimiter, FrozenPart → ImmutableMemtable, Growth → ArrayGrowth, KeyHorizon → RecentKeyFilter, Manifest → RocksManifest, Memory → MemtableList, MemoryPart → Memtable, MemoryRun → MemtableRun, PartWriter → MemtableWriter, Run → PostingRun, Scrubber → IndexScrubber, Sealing → TailSealer, SeenTerms → TermBloomFilter, Stubs → TailCache, SweepMark → TailCompactionMark, Sweeper → TailCompactor, TableCheck → SstCheck, TableFile → SstFile, View → LayeredView |
 | `log` | Catalog → SegmentCatalog, LossNote → DataLossMarker, Patch → HolePatch, Recovery → RecoveryResult, Redo → RedoRecord, Room → DiskReserve, SealWalk → SegmentDigestResolver, Seals → SegmentDigests, Sidecar → OffsetIndexFile, TailFile → ActiveSegmentFile, Trails → SequentialReadDetector |
 | `log.backup` | Manifest → BackupManifest |
 | `node` | Assembly → NodeRuntime, Heap → HeapLimits, Presence → PingResponse, Restoration → BackupRestorer, Room → DiskFullRetry |
-| `node.commit` | Doorman → FollowerPrecheck, Beaten → ConflictedAppend |
+| `node.commit` | Doorman → FollowerPrecheck, Beaten → ConflictedAppend, SlowLane → LargeAppendLimiter |
 | `node.heal` | ChainWatch → ChainVerifier, Mender → LogRepairer, Remedy → Resync, ScrubPace → ScrubRate, Testimony → ChainReport, Throttle → ReadThrottle, Verdict → ChainVerdict, Voters → RepairPeers, Witness → RepairService |
 | `node.read` | Export → LogExport, FreshHeads → ReadIndex, LongWalk → BackgroundScan |
 | `node.state` | BatchesAhead → BatchPrefetcher |
@@ -78,6 +78,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 
 ## Clients and operators
 
+- [memory-account](memory-account.md): one account for what requests hold, and our own HTTP/2 server
 - [front-door](front-door.md): a batched gRPC stream, and HTTP beside it
 - [client](client.md): failing over without a storm
 - [client-cost](client-cost.md): what a call costs the client, and its own gRPC transport

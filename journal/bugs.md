@@ -121,3 +121,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A costly query held a shared thread for 250 ms and was then begun again. `ExpensiveQueryTest.aLongWalkIsBegunOnceAndHoldsNoThreadThatItsOwnSenderNeeds`
 - The client sent a costly read to one node after another, and each walked the index for it. `ReadTest.aCostlyReadIsNotBegunAgainOnOtherNodes`
 - `rule check` on three million tags took minutes: every page read through every memtable, also those that the files held. `HandOverSimulationTest` checks the pages.
+- One token could take all the connections that the limit on open files allows. `ConnectionLimitTest`

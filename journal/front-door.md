@@ -65,8 +65,4 @@ quarter of grpc-java's.
   2-core node that had just rejoined. Virtual threads are not preempted, so subscribers that are catching up can hold
   every carrier. Appends and status now stay on the event loop, and page reads leave one carrier free.
 
-## Known gaps
-
-- A gRPC stream that is cut off still has its last page in the transport's buffers, outside the heap and the pool, until
-  the client reads or disconnects. gRPC gives a server no way to reset a stream.
-- Fairness is by connection. A client with many connections gets many shares.
+The budgets and the use of grpc-java described here have since been [replaced](memory-account.md).
