@@ -107,7 +107,12 @@ public final class Meter {
         return commits.sum();
     }
 
-    /** Why calls went unanswered, and how many for each reason, in all phases together. */
+    /** In all phases together. */
+public long unanswered() {
+return unanswered.sum();
+}
+
+/** Why calls went unanswered, and how many for each reason, in all phases together. */
     public Map<String, Long> failures() {
         Map<String, Long> counts = new TreeMap<>();
         failures.forEach((reason, count) -> counts.put(reason, count.sum()));

@@ -1,5 +1,8 @@
 package io.kestrel.lab.bench.spread;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
 import io.kestrel.lab.bench.load.Payloads;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -14,7 +17,8 @@ import java.util.SplittableRandom;
 final class Rush implements AutoCloseable {
     private static final int PACERS = 2;
     private static final int TOP_UPS_PER_SECOND = 1_000;
-    private static final int SHOWS = 3_000;
+    private static final int REVIEWS_PER_SECOND = 10;
+private static final int SHOWS = 3_000;
     /** So many that buyers hardly ever meet. */
     private static final long SEATS = 1_000_000_000;
 
@@ -40,12 +44,22 @@ final class Rush implements AutoCloseable {
         }
     }
 
-    /** From now on a buyer arrives whenever one leaves, which keeps the store busy and never overloads it. */
-    void keepUnderWay(int buyers) {
+/**
+     * From now on a buyer arrives whenever one leaves, which keeps the store busy. There are fewer while it refuses some,
+     * since a buyer who is refused at once and replaced at once is overload too, and would lower the peak.
+     */
+    void keepUnderWay(int mostBuyers) {
         close();
         Pacer pacer = newPacer();
+        var buyers = new AtomicInteger(mostBuyers);
+        var unanswered = new AtomicLong(meter.unanswered());
+        pacer.repeat(_ -> REVIEWS_PER_SECOND, _ -> {
+            long now = meter.unanswered();
+            double factor = now > unanswered.getAndSet(now) ? 0.8 : 1.02;
+            buyers.set(Math.min(mostBuyers, (int) Math.ceil(buyers.get() * factor)));
+        });
         pacer.repeat(_ -> TOP_UPS_PER_SECOND, intended -> {
-            for (int room = buyers - meter.inFlight(); room > 0; room--) buy(pacer.random(), intended);
+            for (int room = buyers.get() - meter.inFlight(); room > 0; room--) buy(pacer.random(), intended);
         });
     }
 
