@@ -19,10 +19,16 @@ final class Fingerprints {
     }
 
     /** What the events of one step of an order have in common. It spares the load from making them a second time. */
-    static long ofAllButSeat(String type, Order order) {
+    static long ofAllButSeat(String type, Order order, long ofPromo) {
         long sum = mix(ofData(order.data())) + mix(~(long) type.hashCode());
-        sum += mix(hash(Ledger.FAN.hashCode(), order.fan())) + mix(hash(Ledger.SHOW.hashCode(), order.show()));
-        return order.promo() == null ? sum : sum + mix(hash(Ledger.PROMO.hashCode(), order.promo()));
+        return sum
+                + mix(hash(Ledger.FAN.hashCode(), order.fan()))
+                + mix(hash(Ledger.SHOW.hashCode(), order.show()))
+                + ofPromo;
+    }
+
+    static long ofTag(String tag) {
+        return mix(tag.hashCode());
     }
 
     /** The same as {@link #of} the event for this seat. */

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the load was told: each acknowledged event by its position, at four bytes an event. Thread-safe. */
@@ -31,10 +32,35 @@ public final class Ledger {
     /** One event of an append that got no answer, which may be in the log or not, but only whole. */
     record Doubt(List<Event> append, int index) {}
 
+    /** An order without its data. What it claims is worked out at the audit, when nobody waits. */
+    private record Refused(
+            Refusal reason,
+            long position,
+            String fan,
+            String show,
+            List<String> seats,
+            @Nullable String promo,
+            Rules rules) {
+        Claim toClaim() {
+            return switch (reason) {
+                case SEAT_TAKEN ->
+                    new Claim(
+                            position,
+                            seats.stream().map(seat -> SEAT + show + '/' + seat).toList(),
+                            0);
+                case FAN_LIMIT -> new Claim(position, List.of(FAN + fan), rules.ticketsPerFan() - seats.size());
+                case PROMO_USED_UP -> new Claim(position, List.of(PROMO + promo), rules.usesPerPromo() - seats.size());
+                // No order here has a key that could be closed, so this names no tag and is never true.
+                case ORDER_CLOSED -> new Claim(position, List.of(), 0);
+            };
+        }
+    }
+
     private final long start;
     private final Map<Long, AtomicIntegerArray> pages = new ConcurrentHashMap<>();
     private final Map<Event, Doubt> doubts = new ConcurrentHashMap<>();
     private final List<Witness> witnesses = new CopyOnWriteArrayList<>();
+    private final Queue<Refused> refusals = new ConcurrentLinkedQueue<>();
     private final Queue<Claim> claims = new ConcurrentLinkedQueue<>();
     private final Map<String, Long> expectedFullest = new ConcurrentHashMap<>();
     private final AtomicLong highest;
@@ -55,11 +81,19 @@ public final class Ledger {
         for (int i = 0; i < events.size(); i++) enter(answer.first().value() + i, Fingerprints.of(events.get(i)));
     }
 
-    /** For an event of this type on each of the order's seats. */
-    public void acknowledged(AppendResult.Committed answer, String type, Order order) {
+    public static long fingerprintOfPromo(String promo) {
+        return Fingerprints.ofTag(PROMO + promo);
+    }
+
+    /**
+     * For an event of this type on each of the order's seats.
+     *
+     * @param ofPromo the {@link #fingerprintOfPromo} of its code, or 0 if it has none
+     */
+    public void acknowledged(AppendResult.Committed answer, String type, Order order, long ofPromo) {
         int seats = order.seats().size();
         if (!fits(answer, seats)) return;
-        long allButSeat = Fingerprints.ofAllButSeat(type, order);
+        long allButSeat = Fingerprints.ofAllButSeat(type, order, ofPromo);
         for (int i = 0; i < seats; i++) enter(answer.first().value() + i, Fingerprints.ofSeat(allButSeat, order, i));
     }
 
@@ -85,22 +119,7 @@ public final class Ledger {
             violations.add("a refusal rests on position %s, but %s was acknowledged before it was asked for"
                     .formatted(position, acknowledgedBefore));
         }
-        claim(
-                switch (reason) {
-                    case SEAT_TAKEN -> new Claim(position, seatTags(order), 0);
-                    // No order here has a key that could be closed, so this names no tag and is never true.
-                    case ORDER_CLOSED -> new Claim(position, List.of(), 0);
-                    case FAN_LIMIT ->
-                        new Claim(
-                                position,
-                                List.of(FAN + order.fan()),
-                                rules.ticketsPerFan() - order.seats().size());
-                    case PROMO_USED_UP ->
-                        new Claim(
-                                position,
-                                List.of(PROMO + order.promo()),
-                                rules.usesPerPromo() - order.seats().size());
-                });
+        refusals.add(new Refused(reason, position, order.fan(), order.show(), order.seats(), order.promo(), rules));
     }
 
     void claim(Claim claim) {
@@ -148,7 +167,8 @@ public final class Ledger {
     }
 
     Collection<Claim> claims() {
-        return claims;
+        return Stream.concat(claims.stream(), refusals.stream().map(Refused::toClaim))
+                .toList();
     }
 
     Map<String, Long> expectedFullest() {
@@ -169,12 +189,5 @@ public final class Ledger {
         if (first > start && last - first + 1 == events) return true;
         violations.add("an append of %s events was acknowledged at %s to %s".formatted(events, first, last));
         return false;
-    }
-
-    private static List<String> seatTags(Order order) {
-        var tags = new String[order.seats().size()];
-        for (int i = 0; i < tags.length; i++)
-            tags[i] = SEAT + order.show() + '/' + order.seats().get(i);
-        return List.of(tags);
     }
 }

@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** One application server with a process to itself, and its share of an on-sale that many such processes run together. */
 public final class LoneServer implements AutoCloseable {
@@ -110,7 +111,9 @@ public final class LoneServer implements AutoCloseable {
     private void joinCrowd(Shoppers shoppers, long openingNanos, RandomGenerator random) {
         String name = catalogue.id("hot");
         var stadium = new Show(name, plan.crowd() * 6);
-        for (int buyer = number; buyer < plan.crowd(); buyer += plan.servers())
-            shoppers.joinCrowd(openingNanos + random.nextLong(TimeUnit.SECONDS.toNanos(1)), stadium, name, () -> {});
+        long[] arrivals = IntStream.iterate(number, buyer -> buyer < plan.crowd(), buyer -> buyer + plan.servers())
+                .mapToLong(_ -> openingNanos + random.nextLong(TimeUnit.SECONDS.toNanos(1)))
+                .toArray();
+        shoppers.joinCrowd(arrivals, stadium, Cohort.crowdWith(name));
     }
 }

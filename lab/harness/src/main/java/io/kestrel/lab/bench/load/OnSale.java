@@ -10,11 +10,11 @@ import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 
 /**
  * A running on-sale. The caller sets its course, one phase after another:
@@ -116,26 +116,27 @@ public final class OnSale implements AutoCloseable {
 
     /**
      * Sends the plan's crowd to a new stadium with a new code, arriving at random within {@code window}. Returns at
-     * once; the future completes when every buyer has had an answer or given up.
+     * once.
      */
-    public CompletableFuture<Void> openHotShow(Duration window) {
+    public void openHotShow(Duration window) {
         int buyers = plan.crowd();
         bed.timeline().mark("hot show");
         String name = catalogue.id("hot" + hotShows++);
         var stadium = new Show(name, buyers * 6 / 5);
-        var waiting = new AtomicInteger(buyers);
-        var answered = new CompletableFuture<Void>();
-        Runnable onAnswer = () -> {
-            if (waiting.decrementAndGet() == 0) answered.complete(null);
-        };
         // A little ahead, so that the time it takes to schedule the buyers is not counted as their wait.
         long opening = System.nanoTime() + Duration.ofMillis(100).toNanos();
         meter.rush(opening, opening + window.plusSeconds(1).toNanos());
-        for (int i = 0; i < buyers; i++) {
-            long arrival = opening + random.nextLong(window.toNanos() + 1);
-            shoppers.get(i % shoppers.size()).joinCrowd(arrival, stadium, name, onAnswer);
+        long[] arrivals = LongStream.generate(() -> opening + random.nextLong(window.toNanos() + 1))
+                .limit(buyers)
+                .toArray();
+        int shares = shoppers.size();
+        for (int share = 0; share < shares; share++) {
+            shoppers.get(share)
+                    .joinCrowd(
+                            Arrays.copyOfRange(arrivals, buyers * share / shares, buyers * (share + 1) / shares),
+                            stadium,
+                            Cohort.crowdWith(name));
         }
-        return answered;
     }
 
     /** Stops the arrivals and waits for the answers. */

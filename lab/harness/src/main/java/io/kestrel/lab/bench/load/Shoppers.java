@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.LongToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One pacer's share of the fans. Holds and activity arrive by the clock. Each hold that commits is released, paid or
@@ -64,11 +63,12 @@ final class Shoppers implements AutoCloseable {
         pacer.repeat(nanos -> commitsPerSecondAt.applyAsDouble(nanos) * Mix.ACTIVITY, this::browse);
     }
 
-    /** A buyer in the crowd, who wants one seat with the code, and pays if it works. */
-    void joinCrowd(long atNanos, Show stadium, String promo, Runnable onAnswer) {
-        pacer.at(atNanos, intended -> {
-            var basket = new Basket(catalogue.fan(random), stadium, pick(stadium, 1), promo, Fate.PAID);
-            basket.hold(intended, Origin.CROWD, onAnswer);
+    /** Buyers who arrive at these times, each want one seat with the crowd's code, and pay if it works. */
+    void joinCrowd(long[] arrivalNanos, Show stadium, Cohort crowd) {
+        LongConsumer buyer = intended -> new Basket(catalogue.fan(random), stadium, pick(stadium, 1), crowd, Fate.PAID)
+                .hold(intended, Origin.CROWD);
+        pacer.execute(() -> {
+            for (long arrival : arrivalNanos) pacer.at(arrival, buyer);
         });
     }
 
@@ -88,18 +88,18 @@ final class Shoppers implements AutoCloseable {
         Show show = catalogue.showWithRoom(wanted, random);
         int[] seats = pick(show, wanted);
         Basket basket = random.nextDouble() < BOTS
-                ? new Basket(catalogue.bot(random), show, seats, null, Fate.RELEASED)
+                ? new Basket(catalogue.bot(random), show, seats, Cohort.ORDINARY, Fate.RELEASED)
                 : fansBasket(show, seats);
-        basket.hold(intended, Origin.PLANNED, null);
+        basket.hold(intended, Origin.PLANNED);
         if (random.nextDouble() < RIVALS) {
             show.claimAgain(seats);
-            fansBasket(show, seats).hold(intended, Origin.ON_TOP, null);
+            fansBasket(show, seats).hold(intended, Origin.ON_TOP);
         }
     }
 
     private void hope(long intended) {
         Show show = catalogue.wantedShow(random);
-        fansBasket(show, show.claimBlindly(Mix.seatsInOrder(random), random)).hold(intended, Origin.ON_TOP, null);
+        fansBasket(show, show.claimBlindly(Mix.seatsInOrder(random), random)).hold(intended, Origin.ON_TOP);
     }
 
     private void browse(long intended) {
@@ -120,7 +120,7 @@ final class Shoppers implements AutoCloseable {
         else if (draw < Mix.RELEASES + Mix.REFUNDS) fate = Fate.REFUNDED;
         else if (draw < Mix.RELEASES + Mix.PAYMENTS) fate = Fate.PAID;
         else fate = Fate.ABANDONED;
-        return new Basket(catalogue.fan(random), show, seats, null, fate);
+        return new Basket(catalogue.fan(random), show, seats, Cohort.ORDINARY, fate);
     }
 
     /** One order, from its hold to its end. It has one step under way at a time, and starts each on the pacer's thread. */
@@ -129,26 +129,24 @@ final class Shoppers implements AutoCloseable {
         private final Show show;
         private final int[] seats;
         private final List<String> seatIds;
-        private final @Nullable String promo;
+        private final Cohort cohort;
         private final Fate fate;
         private Origin origin = Origin.PLANNED;
-        private @Nullable Runnable onAnswer;
         private Step step = Step.HOLD;
         private Position lastStepAt = Position.START;
         private long nextDueNanos;
 
-        Basket(String fan, Show show, int[] seats, @Nullable String promo, Fate fate) {
+        Basket(String fan, Show show, int[] seats, Cohort cohort, Fate fate) {
             this.fan = fan;
             this.show = show;
             this.seats = seats;
-            this.promo = promo;
+            this.cohort = cohort;
             this.fate = fate;
             seatIds = Show.seatIds(seats);
         }
 
-        void hold(long intended, Origin why, @Nullable Runnable whenAnswered) {
+        void hold(long intended, Origin why) {
             origin = why;
-            onAnswer = whenAnswered;
             servers.any(random).hold(nextOrder(intended), intended, this);
         }
 
@@ -172,7 +170,6 @@ final class Shoppers implements AutoCloseable {
                 return;
             }
             if (step == Step.HOLD && origin == Origin.ON_TOP) holdsOwed.decrementAndGet();
-            tellOfAnswer();
             if (step == Step.HOLD ? fate == Fate.ABANDONED : fate != Fate.REFUNDED) return;
             lastStepAt = last;
             // A next step cannot be meant to start before the answer that it depends on has come.
@@ -184,22 +181,17 @@ final class Shoppers implements AutoCloseable {
         public void declined() {
             if (origin == Origin.PLANNED) holdsOwed.incrementAndGet();
             show.giveUp(seats);
-            tellOfAnswer();
         }
 
         @Override
-        public void unanswered() {
-            tellOfAnswer();
-        }
-
-        private void tellOfAnswer() {
-            if (step == Step.HOLD && onAnswer != null) onAnswer.run();
+        public Cohort cohort() {
+            return cohort;
         }
 
         /** With new data. Whatever follows it is due about a second later. */
         private Order nextOrder(long intended) {
             nextDueNanos = intended + random.nextLong(SECOND_NANOS / 2, SECOND_NANOS * 3 / 2);
-            return new Order(fan, show.id(), seatIds, promo, payloads.next(random), null);
+            return new Order(fan, show.id(), seatIds, cohort.promo(), payloads.next(random), null);
         }
     }
 }

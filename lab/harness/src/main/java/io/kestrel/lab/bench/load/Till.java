@@ -21,15 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One application server's calls. Each is timed by the meter, and its answer entered in the ledger. */
 public final class Till {
-    /** Told how a call ended, on the thread that learns it. */
+    /** Told the answer to a call, on the thread that learns it. */
     public interface Receipt {
         Receipt IGNORED = new Receipt() {};
+
+        /** Its code must be the order's. */
+        default Cohort cohort() {
+            return Cohort.ORDINARY;
+        }
 
         default void committed(Position last) {}
 
         default void declined() {}
-
-        default void unanswered() {}
     }
 
     private final BoxOffice office;
@@ -44,34 +47,34 @@ public final class Till {
         this.ledger = ledger;
     }
 
-    /** An order with a code counts as the crowd's. */
     void hold(Order order, long intendedNanos, Receipt receipt) {
-        Pending hold = begin(meter.beginHold(intendedNanos, order.promo() != null), Step.HOLD, order, receipt);
+        Pending hold = begin(meter.beginHold(intendedNanos, receipt.cohort().audience()), Step.HOLD, order, receipt);
         if (hold != null) office.hold(order).whenComplete(hold);
     }
 
+    /** For an order with no code. */
     public void sell(Order order, long intendedNanos) {
-        Pending sale = begin(meter.begin(intendedNanos, order.promo() != null), Step.SALE, order, Receipt.IGNORED);
+        Pending sale = begin(meter.begin(intendedNanos), Step.SALE, order, Receipt.IGNORED);
         if (sale != null) office.sell(order).whenComplete(sale);
     }
 
     void release(Booking booking, long intendedNanos, Receipt receipt) {
-        Pending release = begin(meter.begin(intendedNanos, false), Step.RELEASE, booking.order(), receipt);
+        Pending release = begin(meter.begin(intendedNanos), Step.RELEASE, booking.order(), receipt);
         if (release != null) office.release(booking).whenComplete(release);
     }
 
     void pay(Booking booking, long intendedNanos, Receipt receipt) {
-        Pending payment = begin(meter.begin(intendedNanos, false), Step.PAYMENT, booking.order(), receipt);
+        Pending payment = begin(meter.begin(intendedNanos), Step.PAYMENT, booking.order(), receipt);
         if (payment != null) office.pay(booking).whenComplete(payment);
     }
 
     public void refund(Booking booking, long intendedNanos, Receipt receipt) {
-        Pending refund = begin(meter.begin(intendedNanos, false), Step.REFUND, booking.order(), receipt);
+        Pending refund = begin(meter.begin(intendedNanos), Step.REFUND, booking.order(), receipt);
         if (refund != null) office.refund(booking).whenComplete(refund);
     }
 
     void activity(String fan, String show, Data data, long intendedNanos) {
-        Meter.Call call = meter.begin(intendedNanos, false);
+        Meter.Call call = meter.begin(intendedNanos);
         if (call == null) return;
         office.activity(fan, show, data).whenComplete((answer, failure) -> {
             List<Event> events = List.of(TicketEvents.activity(fan, show, data));
@@ -85,9 +88,7 @@ public final class Till {
     }
 
     private @Nullable Pending begin(Meter.@Nullable Call call, Step step, Order order, Receipt receipt) {
-        if (call != null) return new Pending(call, step, order, receipt);
-        receipt.unanswered();
-        return null;
+        return call == null ? null : new Pending(call, step, order, receipt);
     }
 
     private void noAnswer(Meter.Call call, Step step, Object why, List<Event> events) {
@@ -131,7 +132,7 @@ public final class Till {
         }
 
         private void committed(AppendResult.Committed answer, int conflicts) {
-            ledger.acknowledged(answer, type(), order);
+            ledger.acknowledged(answer, type(), order, receipt.cohort().promoFingerprint());
             call.committed(step, order.seats().size(), conflicts);
             receipt.committed(answer.last());
         }
@@ -141,7 +142,6 @@ public final class Till {
                     .map(event -> Event.of(type(), event.tags(), event.data()))
                     .toList();
             noAnswer(call, step, why, events);
-            receipt.unanswered();
         }
 
         private String type() {

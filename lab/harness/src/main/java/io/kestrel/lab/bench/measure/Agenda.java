@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.measure;
 
 import java.util.function.LongConsumer;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,18 @@ final class Agenda {
     static final class Entry {
         final long dueNanos;
         final LongConsumer task;
+
+        /** Null unless the task repeats. */
+        final @Nullable LongToDoubleFunction perSecondAt;
+
         private @Nullable Entry next;
 
         Entry(long dueNanos, LongConsumer task) {
+            this(dueNanos, task, null);
+        }
+
+        Entry(long dueNanos, LongConsumer task, @Nullable LongToDoubleFunction perSecondAt) {
+            this.perSecondAt = perSecondAt;
             this.dueNanos = dueNanos;
             this.task = task;
         }

@@ -27,12 +27,13 @@ public final class Meter {
     private final LongAdder unanswered = new LongAdder();
     private final RecentWaits recentBystanders = new RecentWaits();
     private final RecentWaits recentCrowd = new RecentWaits();
+    private final RecentWaits[] recentByAudience = {recentBystanders, recentBystanders, recentCrowd};
     private final RecentWaits recentLag = new RecentWaits();
     private final RecentWaits recentLateness = new RecentWaits();
 
     private record Rush(long fromNanos, long untilNanos) {}
 
-    private volatile @Nullable Rush rush;
+    private volatile Rush rush = new Rush(System.nanoTime(), System.nanoTime() - 1_000_000_000);
     private volatile Phase previous;
     private volatile Phase current;
 
@@ -90,7 +91,7 @@ public final class Meter {
     /** Waits for the calls of one phase, and counts those still open after {@code patience} as unanswered. */
     public void awaitAnswers(Phase phase, Duration patience) {
         Pacer.await(() -> phase.open.sum() <= 0, patience);
-        phase.bystanders.neverAnswered(Math.max(0, phase.open.sumThenReset()));
+        phase.otherBystanders.neverAnswered(Math.max(0, phase.open.sumThenReset()));
     }
 
     /** Whether every call ended within {@code patience}. */
@@ -108,11 +109,11 @@ public final class Meter {
     }
 
     /** In all phases together. */
-public long unanswered() {
-return unanswered.sum();
-}
+    public long unanswered() {
+        return unanswered.sum();
+    }
 
-/** Why calls went unanswered, and how many for each reason, in all phases together. */
+    /** Why calls went unanswered, and how many for each reason, in all phases together. */
     public Map<String, Long> failures() {
         Map<String, Long> counts = new TreeMap<>();
         failures.forEach((reason, count) -> counts.put(reason, count.sum()));
@@ -120,19 +121,19 @@ return unanswered.sum();
     }
 
     /** Null if too many calls are open. This one then counts as unanswered, and must not be made. */
-    public @Nullable Call begin(long intendedNanos, boolean inCrowd) {
-        return begin(intendedNanos, inCrowd, false);
+    public @Nullable Call begin(long intendedNanos) {
+        return begin(intendedNanos, Audience.BYSTANDER.ordinal());
     }
 
-    /** Like {@link #begin}, for a call that takes seats. */
-    public @Nullable Call beginHold(long intendedNanos, boolean inCrowd) {
+    /** Like {@link #begin}, for a call that takes seats. During a {@link #rush}, a bystander's counts as one in it. */
+    public @Nullable Call beginHold(long intendedNanos, Audience audience) {
         Rush now = rush;
-        boolean inRush = now != null && intendedNanos - now.fromNanos >= 0 && intendedNanos - now.untilNanos <= 0;
-        return begin(intendedNanos, inCrowd, inRush && !inCrowd);
+        int inRush = (int) (~((intendedNanos - now.fromNanos) | (now.untilNanos - intendedNanos)) >>> 63);
+        return begin(intendedNanos, Math.max(audience.ordinal(), inRush * Audience.BYSTANDER_IN_RUSH.ordinal()));
     }
 
-    private @Nullable Call begin(long intendedNanos, boolean inCrowd, boolean besideCrowd) {
-        var call = new Call(phaseAt(intendedNanos), intendedNanos, inCrowd, besideCrowd);
+    private @Nullable Call begin(long intendedNanos, int audience) {
+        var call = new Call(phaseAt(intendedNanos), intendedNanos, audience);
         long lateNanos = System.nanoTime() - intendedNanos;
         call.phase.lateness.answered(lateNanos);
         recentLateness.add(lateNanos, 1);
@@ -157,14 +158,14 @@ return unanswered.sum();
     public final class Call {
         private final Phase phase;
         private final long intendedNanos;
-        private final boolean inCrowd;
-        private final boolean besideCrowd;
+        private final Phase.Sink sink;
+        private final RecentWaits recent;
 
-        private Call(Phase phase, long intendedNanos, boolean inCrowd, boolean besideCrowd) {
+        private Call(Phase phase, long intendedNanos, int audience) {
             this.phase = phase;
             this.intendedNanos = intendedNanos;
-            this.inCrowd = inCrowd;
-            this.besideCrowd = besideCrowd;
+            sink = phase.sinks[audience];
+            recent = recentByAudience[audience];
         }
 
         public void committed(Step step, int eventCount, int conflicts) {
@@ -176,7 +177,7 @@ return unanswered.sum();
             acknowledgedIn.attempts.add(conflicts + 1L);
             commits.increment();
             events.add(eventCount);
-            answered(inCrowd ? phase.hotSales : phase.bystanders, now);
+            answered(sink.commits(), now);
         }
 
         /** A rule said no, which is a final answer too. */
@@ -185,18 +186,13 @@ return unanswered.sum();
             answeredIn.declined.increment();
             answeredIn.attempts.add(conflicts);
             refusals.increment();
-            answered(inCrowd ? phase.hotRefusals : phase.bystanders, System.nanoTime());
+            answered(sink.refusals(), System.nanoTime());
         }
 
         public void unanswered(String reason) {
-            if (inCrowd) {
-                phase.hotSales.neverAnswered(1);
-                phase.hotRefusals.neverAnswered(1);
-            } else {
-                phase.bystanders.neverAnswered(1);
-                phase.bystandersOverTime.neverAnswered(intendedNanos);
-                if (besideCrowd) phase.bystandersInRush.neverAnswered(1);
-            }
+            sink.commits().neverAnswered(1);
+            if (!sink.refusals().equals(sink.commits())) sink.refusals().neverAnswered(1);
+            sink.overTime().neverAnswered(intendedNanos);
             boolean kept = failures.size() < REASONS_KEPT || failures.containsKey(reason);
             failures.computeIfAbsent(kept ? reason : "other reasons", first -> new LongAdder())
                     .increment();
@@ -207,9 +203,8 @@ return unanswered.sum();
         private void answered(Waits group, long nowNanos) {
             long waitNanos = nowNanos - intendedNanos;
             group.answered(waitNanos);
-            if (!inCrowd) phase.bystandersOverTime.answered(intendedNanos, waitNanos);
-            if (besideCrowd) phase.bystandersInRush.answered(waitNanos);
-            (inCrowd ? recentCrowd : recentBystanders).add(waitNanos, 1);
+            sink.overTime().answered(intendedNanos, waitNanos);
+            recent.add(waitNanos, 1);
             end();
         }
 

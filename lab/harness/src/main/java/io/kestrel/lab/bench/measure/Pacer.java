@@ -1,10 +1,8 @@
 package io.kestrel.lab.bench.measure;
 
 import java.time.Duration;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +26,7 @@ public final class Pacer implements AutoCloseable {
     private final ScheduledExecutorService executor;
     private final SplittableRandom random;
     private final boolean sparse;
-    private final Queue<Agenda.Entry> inbox = new ConcurrentLinkedQueue<>();
+
     private final Agenda agenda = new Agenda(System.nanoTime());
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private volatile @Nullable Thread thread;
@@ -69,26 +67,17 @@ public final class Pacer implements AutoCloseable {
 
     /** Runs {@code task} once, at a time of {@link System#nanoTime}. Any thread may call this. */
     public void at(long dueNanos, LongConsumer task) {
-        if (sparse) {
-            Runnable start = () -> guarded(() -> task.accept(dueNanos));
-            executor.schedule(start, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        } else if (Thread.currentThread().equals(thread)) {
-            agenda.add(new Agenda.Entry(dueNanos, task));
-        } else {
-            inbox.add(new Agenda.Entry(dueNanos, task));
-        }
+        add(new Agenda.Entry(dueNanos, task));
     }
 
     /** Runs {@code task} from now on as independent arrivals (a Poisson process) at a positive rate that may vary. */
     public void repeat(LongToDoubleFunction perSecondAt, LongConsumer task) {
-        at(System.nanoTime(), new LongConsumer() {
-            @Override
-            public void accept(long dueNanos) {
-                task.accept(dueNanos);
-                long gapNanos = Math.round(random.nextExponential() * 1e9 / perSecondAt.applyAsDouble(dueNanos));
-                at(dueNanos + gapNanos, this);
-            }
-        });
+        add(new Agenda.Entry(System.nanoTime(), task, perSecondAt));
+    }
+
+    /** Runs {@code work} on the pacer's thread as soon as it can. That is the cheap way to plan many tasks. */
+    public void execute(Runnable work) {
+        executor.execute(() -> guarded(work));
     }
 
     /** Whether it is this far behind with its tasks. */
@@ -124,13 +113,28 @@ public final class Pacer implements AutoCloseable {
         return true;
     }
 
+    private void add(Agenda.Entry entry) {
+        if (sparse)
+            executor.schedule(
+                    () -> guarded(() -> run(entry)), entry.dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        else if (Thread.currentThread().equals(thread)) agenda.add(entry);
+        else execute(() -> agenda.add(entry));
+    }
+
+    private void run(Agenda.Entry entry) {
+        entry.task.accept(entry.dueNanos);
+        if (entry.perSecondAt == null) return;
+        long gapNanos = Math.round(random.nextExponential() * 1e9 / entry.perSecondAt.applyAsDouble(entry.dueNanos));
+        add(new Agenda.Entry(entry.dueNanos + gapNanos, entry.task, entry.perSecondAt));
+    }
+
     private void turn() {
         guarded(this::runDue);
     }
 
     private void runDue() {
         if (thread == null) thread = Thread.currentThread();
-        for (Agenda.Entry added = inbox.poll(); added != null; added = inbox.poll()) agenda.add(added);
+
         Long end = endNanos;
         long nowNanos = end == null ? System.nanoTime() : end;
         for (int i = 0; i < TASKS_PER_TURN; i++) {
@@ -141,7 +145,7 @@ public final class Pacer implements AutoCloseable {
                 else executor.schedule(this::turn, nowNanos + TICK_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
                 return;
             }
-            due.task.accept(due.dueNanos);
+            run(due);
         }
         executor.execute(this::turn);
     }

@@ -11,8 +11,12 @@ import java.util.concurrent.atomic.LongAdder;
  * answer comes. A commit counts towards the rate of the phase in which it was acknowledged.
  */
 public final class Phase {
+    /** Where the waits of one {@link Audience} go. */
+    record Sink(Waits commits, Waits refusals, WaitsOverTime overTime) {}
+
     final long startNanos;
-    final Waits bystanders = new Waits();
+    final Sink[] sinks;
+    final Waits otherBystanders = new Waits();
     final Waits bystandersInRush = new Waits();
     final WaitsOverTime bystandersOverTime;
     final Waits hotSales = new Waits();
@@ -43,6 +47,11 @@ public final class Phase {
         startNanos = System.nanoTime();
         gaps = new Gaps(startNanos);
         bystandersOverTime = new WaitsOverTime(startNanos);
+        sinks = new Sink[] {
+            new Sink(otherBystanders, otherBystanders, bystandersOverTime),
+            new Sink(bystandersInRush, bystandersInRush, bystandersOverTime),
+            new Sink(hotSales, hotRefusals, new WaitsOverTime(startNanos))
+        };
     }
 
     public double seconds() {
@@ -51,7 +60,7 @@ public final class Phase {
 
     /** Every call that is not the crowd's. */
     public Waits bystanders() {
-        return bystanders;
+        return otherBystanders.plus(bystandersInRush);
     }
 
     /** Other fans' holds that began during a {@link Meter#rush}. */
@@ -93,7 +102,7 @@ public final class Phase {
 
     /** A buyer in the crowd who got no answer counts in both hot groups, but only once here. */
     public long unanswered() {
-        return bystanders.unanswered() + hotSales.unanswered();
+        return otherBystanders.unanswered() + bystandersInRush.unanswered() + hotSales.unanswered();
     }
 
     public long committed() {

@@ -13,8 +13,8 @@ public final class RecentWaits {
     /** NaN if there were none. */
     public double takeP99Ms() {
         long[] recent = new long[Buckets.COUNT];
-        for (AtomicIntegerArray stripe : counts.all()) {
-            for (int bucket = 0; bucket < recent.length; bucket++) recent[bucket] += stripe.getAndSet(bucket, 0);
+        for (AtomicIntegerArray stripe : counts.takeAll()) {
+            for (int bucket = 0; bucket < recent.length; bucket++) recent[bucket] += stripe.get(bucket);
         }
         return Buckets.p99Ms(recent);
     }

@@ -19,13 +19,27 @@ final class Stripes<T> {
 
     T mine() {
         int index = (int) (Thread.currentThread().threadId() % COUNT);
-        if (stripes.get(index) == null) stripes.compareAndSet(index, null, maker.get());
-        return stripes.get(index);
+        T own = stripes.get(index);
+        if (own != null) return own;
+        T made = maker.get();
+        T rival = stripes.compareAndExchange(index, null, made);
+        return rival == null ? made : rival;
     }
 
     List<T> all() {
         return IntStream.range(0, COUNT)
                 .mapToObj(stripes::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /**
+     * Starts again with none. A thread may still be writing to one. It also keeps the making of copies in use, which the
+     * compiler would otherwise leave out until the crowd's first wait needed it.
+     */
+    List<T> takeAll() {
+        return IntStream.range(0, COUNT)
+                .mapToObj(index -> stripes.getAndSet(index, null))
                 .filter(Objects::nonNull)
                 .toList();
     }

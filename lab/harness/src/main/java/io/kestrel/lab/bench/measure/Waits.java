@@ -3,6 +3,7 @@ package io.kestrel.lab.bench.measure;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.AtomicHistogram;
@@ -42,6 +43,16 @@ public final class Waits {
         ByteBuffer in = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
         unanswered.add(in.getLong());
         micros.mine().add(Histogram.decodeFromByteBuffer(in, LONGEST_MICROS));
+    }
+
+    /** A copy of both as they are now. */
+    Waits plus(Waits other) {
+        var both = new Waits();
+        for (Waits part : List.of(this, other)) {
+            both.unanswered.add(part.unanswered());
+            part.micros.all().forEach(both.micros.mine()::add);
+        }
+        return both;
     }
 
     public long unanswered() {

@@ -41,7 +41,7 @@ final class PeerShop implements Shop {
 
     @Override
     public void buy(Purchase purchase, long intendedNanos) {
-        Meter.Call call = meter.begin(intendedNanos, false);
+        Meter.Call call = meter.begin(intendedNanos);
         if (call != null) attempt(purchase, call, 0);
     }
 

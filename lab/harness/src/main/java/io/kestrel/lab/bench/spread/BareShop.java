@@ -61,7 +61,7 @@ final class BareShop extends TestBedShop {
 
     @Override
     public void buy(Purchase purchase, long intendedNanos) {
-        Meter.Call call = meter().begin(intendedNanos, false);
+        Meter.Call call = meter().begin(intendedNanos);
         if (call == null) return;
         BareServer server = servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
         server.loop().execute(() -> new Buyer(server, purchase, call).read());

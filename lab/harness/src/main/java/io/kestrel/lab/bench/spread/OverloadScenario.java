@@ -27,7 +27,7 @@ public final class OverloadScenario implements Scenario {
     private static final Duration PATIENCE = Duration.ofSeconds(45);
     private static final int SLICES_OF_CALM = 4;
     private static final int MOST_PEAKS = 6;
-private static final int SERVERS = 400;
+    private static final int SERVERS = 400;
     private static final int BUYERS_PER_SERVER_AT_PEAK = 50;
 
     private static final double CALM = 0.5;
@@ -129,17 +129,17 @@ private static final int SERVERS = 400;
         }
 
         /** On few cores the compiler can outlast the warm-up, and a multiple of a cold node's peak is no overload. */
-private double settledPeak(Duration warmUp, Duration length) {
-double peak = peak(warmUp, length);
-for (int i = 0; i < MOST_PEAKS && bench.options().rate().isEmpty(); i++) {
-double before = peak;
-peak = Math.max(peak, peak(length.multipliedBy(2), length));
-if (peak < before * 1.1) break;
-}
-return peak;
-}
+        private double settledPeak(Duration warmUp, Duration length) {
+            double peak = peak(warmUp, length);
+            for (int i = 0; i < MOST_PEAKS && bench.options().rate().isEmpty(); i++) {
+                double before = peak;
+                peak = Math.max(peak, peak(length.multipliedBy(2), length));
+                if (peak < before * 1.1) break;
+            }
+            return peak;
+        }
 
-private double peak(Duration leadIn, Duration length) {
+        private double peak(Duration leadIn, Duration length) {
             bed.timeline().mark("peak");
             if (bench.options().rate().isPresent()) {
                 rush.offer(CALM * bench.options().rate().getAsDouble());

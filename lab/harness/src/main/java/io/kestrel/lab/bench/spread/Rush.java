@@ -1,8 +1,5 @@
 package io.kestrel.lab.bench.spread;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-
 import io.kestrel.lab.bench.load.Payloads;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -12,13 +9,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Simple purchases, at a rate that can be changed from one moment to the next. */
 final class Rush implements AutoCloseable {
     private static final int PACERS = 2;
     private static final int TOP_UPS_PER_SECOND = 1_000;
     private static final int REVIEWS_PER_SECOND = 10;
-private static final int SHOWS = 3_000;
+    private static final int SHOWS = 3_000;
     /** So many that buyers hardly ever meet. */
     private static final long SEATS = 1_000_000_000;
 
@@ -44,7 +43,7 @@ private static final int SHOWS = 3_000;
         }
     }
 
-/**
+    /**
      * From now on a buyer arrives whenever one leaves, which keeps the store busy. There are fewer while it refuses some,
      * since a buyer who is refused at once and replaced at once is overload too, and would lower the peak.
      */

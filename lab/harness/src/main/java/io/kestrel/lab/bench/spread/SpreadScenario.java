@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** {@code bench spread}: the highest rate of simple purchases that keeps their p99 under 50 ms for 30 s. */
 public final class SpreadScenario implements Scenario {
     private static final Duration LENGTH = Duration.ofSeconds(30);
-    private static final Duration WARM_UP = Duration.ofSeconds(10);
+    private static final Duration WARM_UP = Duration.ofSeconds(30);
+
+    /** They compile nothing as they run, so a longer one would only fill them. */
+    private static final Duration PEER_WARM_UP = Duration.ofSeconds(10);
+
     private static final double FIRST_RATE = 50_000;
     private static final double FIRST_PEER_RATE = 3_000;
     private static final double LOWEST_RATE = 20;
@@ -64,7 +68,7 @@ public final class SpreadScenario implements Scenario {
         Report report = run.report();
         if (!run.options().connect().isEmpty())
             report.note("A cluster that the run did not start keeps the events of every trial.");
-        Trials trials = trials(run, () -> {
+        Trials trials = trials(run, WARM_UP, () -> {
             TestBed bed = TestBed.open(run, "Kestrel");
             return OwningShop.open(() -> new KestrelShop(bed), bed::close);
         });
@@ -82,7 +86,7 @@ public final class SpreadScenario implements Scenario {
 
     /** NaN if it could not be measured. A peer's failure is reported, but is not Kestrel's. */
     private static double measurePeer(Run run, Peer peer) {
-        Trials trials = trials(run, () -> open(run, peer));
+        Trials trials = trials(run, PEER_WARM_UP, () -> open(run, peer));
         try {
             Phase best = search(
                     run, trials, FIRST_PEER_RATE * Math.min(1, 4 * run.options().scale()));
@@ -105,10 +109,10 @@ public final class SpreadScenario implements Scenario {
                 });
     }
 
-    private static Trials trials(Run run, Supplier<Shop> newShop) {
+    private static Trials trials(Run run, Duration warmUp, Supplier<Shop> newShop) {
         BenchOptions options = run.options();
         return new Trials(
-                run, newShop, options.warmUp().orElse(WARM_UP), options.length().orElse(LENGTH));
+                run, newShop, options.warmUp().orElse(warmUp), options.length().orElse(LENGTH));
     }
 
     /** With a rate given there is no search, only one long trial, whose figures count even if it fails. */

@@ -19,15 +19,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Buyers who each want a seat of their own with the same code, and all arrive at the same moment. */
 final class Crowd {
+    private record Visit(Outcome<Refusal> outcome, long waitNanos, long acknowledgedBefore) {}
+
     private final String name;
     private final Returns returns;
     private final Manner manner;
     private final Rules rules;
     private final Ledger ledger;
     private final List<Order> orders = new ArrayList<>();
+    private final @Nullable Visit[] visits;
     private final Tally tally;
     private final Waits sales = new Waits();
     private final Waits refusals = new Waits();
@@ -40,6 +44,7 @@ final class Crowd {
         this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses);
         this.ledger = ledger;
         this.tally = new Tally(buyers);
+        visits = new Visit[buyers];
         for (int i = 0; i < buyers; i++) {
             orders.add(new Order(name + "-" + i, name, List.of(Integer.toString(i)), name, data.get(), null));
         }
@@ -54,6 +59,14 @@ final class Crowd {
             admit(server, i, servers.size(), openingNanos, openingNanos + patience.toNanos());
         }
         tally.awaitEveryone();
+    }
+
+    /** Afterwards, since this code has never run before and would be charged to the buyers who still wait. */
+    void enterAnswers() {
+        for (int buyer = 0; buyer < visits.length; buyer++) {
+            if (visits[buyer] instanceof Visit(Outcome<Refusal> outcome, long waitNanos, long acknowledgedBefore))
+                record(buyer, outcome, waitNanos, acknowledgedBefore);
+        }
         if (tally.unanswered() > 0) return;
         long uses = Math.min(orders.size(), rules.usesPerPromo());
         ledger.expectFullest("promo:" + name, uses);
@@ -82,7 +95,9 @@ final class Crowd {
                     : new BoxOffice(server, rules, manner.checks).sell(order);
             outcome.whenComplete((answer, failure) -> {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
-                else record(buyer, answer, System.nanoTime() - openingNanos, acknowledgedBefore);
+                else visits[buyer] = new Visit(answer, System.nanoTime() - openingNanos, acknowledgedBefore);
+                if (answer instanceof Outcome.Accepted<Refusal> sale)
+                    returns.sold(new Booking(order, sale.committed().last()));
                 tally.leave();
             });
             admit(server, buyer + stride, stride, openingNanos, deadlineNanos);
@@ -92,9 +107,9 @@ final class Crowd {
     private void record(int buyer, Outcome<Refusal> outcome, long waitNanos, long acknowledgedBefore) {
         switch (outcome) {
             case Outcome.Accepted<Refusal> sale -> {
-                ledger.acknowledged(sale.committed(), TicketEvents.SOLD, orders.get(buyer));
+                ledger.acknowledged(
+                        sale.committed(), TicketEvents.SOLD, orders.get(buyer), Ledger.fingerprintOfPromo(name));
                 sales.answered(waitNanos);
-                returns.sold(new Booking(orders.get(buyer), sale.committed().last()));
             }
             case Outcome.Declined<Refusal> no -> {
                 if (no.reason() != Refusal.PROMO_USED_UP) ledger.wrongAnswer("a new fan with a free seat got " + no);

@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.storm;
 
 import io.kestrel.lab.bench.load.ApplicationServers;
+import io.kestrel.lab.bench.load.Cohort;
 import io.kestrel.lab.bench.load.Till;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.model.Position;
@@ -16,12 +17,14 @@ final class Returns implements Till.Receipt {
 
     private final Queue<Booking> sales = new ConcurrentLinkedQueue<>();
     private final LongAdder returned = new LongAdder();
+    private final Cohort cohort;
     private final double perSecond;
 
     /** Returns that fell due while there was no sale to give back. They are made up for. Only the pacer uses it. */
     private int owed;
 
-    Returns(double perSecond) {
+    Returns(String promo, double perSecond) {
+        cohort = Cohort.crowdWith(promo);
         this.perSecond = perSecond;
     }
 
@@ -39,6 +42,11 @@ final class Returns implements Till.Receipt {
                 servers.any(pacer.random()).refund(sales.remove(), intended, this);
             }
         });
+    }
+
+    @Override
+    public Cohort cohort() {
+        return cohort;
     }
 
     @Override

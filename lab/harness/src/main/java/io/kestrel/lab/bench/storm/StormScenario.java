@@ -63,9 +63,9 @@ public final class StormScenario implements Scenario {
             var random = new SplittableRandom(plan.seed());
             Supplier<Data> data = () -> payloads.next(random);
 
-            var returns = new Returns(returnsPerSecond * options.scale());
-            var crowd = new Crowd(
-                    bed.idPrefix() + "storm", plan.crowd(), manner, plan.promoUses(), returns, bed.ledger(), data);
+            String name = bed.idPrefix() + "storm";
+            var returns = new Returns(name, returnsPerSecond * options.scale());
+            var crowd = new Crowd(name, plan.crowd(), manner, plan.promoUses(), returns, bed.ledger(), data);
             sale.warmUp();
             long termBefore = bed.status().term();
 
@@ -81,6 +81,7 @@ public final class StormScenario implements Scenario {
                 after = sale.measure(() -> Pacer.sleepUntil(returns.any() ? returnsEnd : System.nanoTime()));
             }
             sale.stop();
+            crowd.enterAnswers();
 
             run.report().figure("elections", bed.status().term() - termBefore).audited(sale.stopAndAudit());
             run.report()

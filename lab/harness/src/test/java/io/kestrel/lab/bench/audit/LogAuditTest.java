@@ -219,7 +219,8 @@ class LogAuditTest {
     @Test
     void anOrderStandsForItsEvents() {
         Order order = Order.of("dan", "opera", "7", "8").withPromo("early").withData(Data.of("paid by card"));
-        ledger.acknowledged(committed(last.head() + 1, 2), TicketEvents.SOLD, order);
+        ledger.acknowledged(
+                committed(last.head() + 1, 2), TicketEvents.SOLD, order, Ledger.fingerprintOfPromo("early"));
         store(TicketEvents.sold(order));
 
         assertThat(audit()).isEmpty();

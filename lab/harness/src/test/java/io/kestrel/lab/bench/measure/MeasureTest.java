@@ -109,9 +109,10 @@ class MeasureTest {
     void onlyOtherFansHoldsDuringTheRushAreBystandersInIt() {
         long now = System.nanoTime();
         meter.rush(now, now + 10 * MILLI);
-        Objects.requireNonNull(meter.beginHold(now, false)).declined(0);
-        Objects.requireNonNull(meter.beginHold(now, true)).declined(0);
-        Objects.requireNonNull(meter.beginHold(now + 11 * MILLI, false)).declined(0);
+        Objects.requireNonNull(meter.beginHold(now, Audience.BYSTANDER)).declined(0);
+        Objects.requireNonNull(meter.beginHold(now, Audience.CROWD)).declined(0);
+        Objects.requireNonNull(meter.beginHold(now + 11 * MILLI, Audience.BYSTANDER))
+                .declined(0);
         begin(now, false).committed(Step.RELEASE, 1, 0);
 
         assertThat(meter.endPhase().bystandersInRush().count()).isEqualTo(1);
@@ -139,7 +140,7 @@ class MeasureTest {
     void callsThatAreShedOrNeverEndCountAsUnanswered() {
         begin(System.nanoTime(), false);
         begin(System.nanoTime(), false);
-        assertThat(meter.begin(System.nanoTime(), true)).isNull();
+        assertThat(meter.beginHold(System.nanoTime(), Audience.CROWD)).isNull();
         Phase phase = meter.endPhase();
         meter.awaitAnswers(phase, Duration.ZERO);
 
@@ -171,6 +172,7 @@ class MeasureTest {
     }
 
     private Meter.Call begin(long intendedNanos, boolean inCrowd) {
-        return Objects.requireNonNull(meter.begin(intendedNanos, inCrowd));
+        return Objects.requireNonNull(
+                inCrowd ? meter.beginHold(intendedNanos, Audience.CROWD) : meter.begin(intendedNanos));
     }
 }
