@@ -49,7 +49,6 @@ final class LeaderSearch {
         poller.pollEvery(RESTING_INTERVAL_NANOS, () -> {});
         restedNanos = env.now();
         restedRound = poller.round();
-        preVote.reset();
         if (leader == null) return;
         lostLeader = leader;
         removed = false;

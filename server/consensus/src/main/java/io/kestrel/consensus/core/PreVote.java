@@ -57,7 +57,7 @@ final class PreVote {
         Map<String, PeerStatus> all = new TreeMap<>(peers);
         all.put(own.id(), own);
         if (!wouldWin(own, all)) {
-            reset();
+            wouldWin = false;
             return false;
         }
         if (!wouldWin) wouldWinSinceNanos = nowNanos;
@@ -69,10 +69,6 @@ final class PreVote {
         if (claim(own, all) != Claim.FIT && !peers.isEmpty()) waitNanos = UNFIT_GRACE_NANOS;
         for (PeerStatus peer : peers.values()) waitNanos += headStartNanos(peer, own, all);
         return nowNanos - wouldWinSinceNanos >= waitNanos;
-    }
-
-    void reset() {
-        wouldWin = false;
     }
 
     /** Never for ever: the peer may not reach the voters that this node does. */

@@ -146,6 +146,7 @@ class LeaderTest {
         world.answer(_ -> fit());
         world.handOvers.getFirst().accept(new Completion.TryLater("busy"));
         assertThat(ends).hasSize(1);
+        assertThat(world.sent).isEmpty();
 
         world.lead(3000, _ -> fit());
         assertThat(ends).hasSize(1);
@@ -160,6 +161,17 @@ class LeaderTest {
 
         assertThat(world.handOvers).hasSize(1);
         assertThat(world.warnings).hasSize(2).last().asString().contains("gives up");
+    }
+
+    @Test
+    void aSuccessorThatAnsweredStaysACandidate() {
+        world.lead(60, peer -> peer.equals("n2") ? fit() : response(CONFIRMED, Health.IMPAIRED, 100, 1));
+        retire();
+        world.answer(_ -> fit());
+        world.handOvers.getFirst().accept(new Completion.TryLater("busy"));
+
+        retire();
+        assertThat(world.sent).hasSize(1);
     }
 
     @Test
@@ -188,6 +200,16 @@ class LeaderTest {
         var timer = new StallTimer();
         timer.stalledNanos(false, 0, 0);
         assertThat(timer.stalledNanos(true, 0, 500)).isZero();
+        assertThat(timer.stalledNanos(false, 0, 900)).as("and ends with it").isZero();
+    }
+
+    @Test
+    void aStalledLeaderHandsOverToAVoterThatReachesAFitMajority() {
+        var olderButCutOff = new HeartbeatResponse(new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 9);
+        world.appendsWait = true;
+        world.lead(1000, peer -> peer.equals("n2") ? fit() : olderButCutOff);
+
+        assertThat(world.warnings).singleElement().asString().contains("hands leadership to n2");
     }
 
     @Test

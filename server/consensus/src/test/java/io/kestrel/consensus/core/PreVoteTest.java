@@ -133,6 +133,17 @@ class PreVoteTest {
     }
 
     @Test
+    void andNotForOneThatHasALeader() {
+        Voters two = Voters.of(List.of("n2", "n3"));
+        PeerStatus removed = doubter("n1", 1, 9, Health.FIT, two);
+        var content = new PeerStatus(
+                "n4", removed.incarnation(), removed.profile(), 1, LogPoint.START, THREE, "n2", false, Health.FIT);
+
+        assertThat(waitOf(removed, doubter("n2", 2, 9, Health.FIT, two), doubter("n3", 3, 9, Health.FIT, two), content))
+                .isEqualTo(-1);
+    }
+
+    @Test
     void aMomentIsLeftForVotersThatHaveNotAnsweredYet() {
         Voters five = Voters.of(List.of("n1", "n2", "n3", "n4", "n5"));
 

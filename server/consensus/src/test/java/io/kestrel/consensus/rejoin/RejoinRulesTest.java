@@ -55,6 +55,33 @@ class RejoinRulesTest {
     }
 
     @Test
+    void aVoteLeavesOnceATerm() {
+        Rejoin<String> voter = process(CONFIRMED);
+        assertThat(voter.mayGrant(2, TENTH)).isTrue();
+        assertThat(voter.mayGrant(2, TENTH)).isFalse();
+    }
+
+    @Test
+    void aNodeThatWasTrustedIsNotForWhatItsNextProcessSays() {
+        Rejoin<String> rejoin = leader(CONFIRMED);
+        rejoin.onFlushed(TENTH, THREE);
+        rejoin.onAck(7, "b", RESTARTED, TENTH, "restarted", THREE, 0);
+
+        assertThat(rejoin.onAck(7, "b", TRUSTED, new LogPoint(9, 7), "late, from before", THREE, 0))
+                .containsExactly("late, from before");
+    }
+
+    @Test
+    void heldAcksAreReleasedTogetherInWhateverOrderTheyCame() {
+        Rejoin<String> rejoin = leader(CONFIRMED);
+        rejoin.onFlushed(TENTH, THREE);
+        rejoin.onAck(7, "b", RESTARTED, TENTH, "tenth", THREE, 0);
+        rejoin.onAck(7, "b", RESTARTED, new LogPoint(9, 7), "ninth", THREE, 0);
+
+        assertThat(rejoin.onAck(7, "c", TRUSTED, TENTH, "c", THREE, 0)).containsExactly("tenth", "ninth", "c");
+    }
+
+    @Test
     void aSealBlessesNoDiskThatIsKnownToHaveLostData() {
         Rejoin<String> lost = process(LOST_DATA);
         lost.onSealMatched(TENTH);

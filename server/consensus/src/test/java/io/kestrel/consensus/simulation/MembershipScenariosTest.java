@@ -274,6 +274,13 @@ class MembershipScenariosTest {
     }
 
     @Test
+    void andNeedsNoFurtherEntryInAnIdleCluster() {
+        cluster.hasClients = false;
+        ask(REMOVE, one.id);
+        assertThat(ask(ADD, one.id)).isEqualTo(Completion.DONE);
+    }
+
+    @Test
     void aNewcomerIsNotFedBeforeTheLeadersDiskHasItsAddress() {
         cluster.hasClients = false;
         cluster.runFor(100);
