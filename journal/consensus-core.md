@@ -1,0 +1,77 @@
+# Our part of consensus as state machines
+
+**Problem.** JRaft counts votes and copies the log. Elections, heartbeats, ReadIndex, fitness to lead and the rejoin rules are ours, and were
+spread over threads, futures and two clocks. Four of their safety checks could be taken out with no test failing, and the only simulation
+ran three small classes under a Raft with no pre-vote, no handover and no change of membership. Three outages beside a healthy majority
+were then found from outside, all in the code that it did not run.
+
+**Options.** None was measured; the choice is about what can be tested and read.
+
+| | For | Against |
+|---|---|---|
+| Inputs and effects as records, as in etcd's Raft | Nothing is hidden | Every reply needs an id to find its request. JRaft moves on by itself, so a snapshot of it is stale on arrival. |
+| One thread and a queue | No lock | Two more hand-offs in each fresh read |
+| **The world behind three interfaces, each callback a step, one lock** | Reads like ordinary code | The order of two reads from JRaft can matter, and only a scripted test sees that |
+
+**Choice.** The last. `consensus.core` and `consensus.rejoin` have no threads, clock or I/O. `RaftAdapter` is all that the core sees of JRaft.
+`StepRunner` runs a step on the thread that brought its input, and its effects after the lock is released. The safety argument is in
+[the package's description](../server/consensus/src/main/java/io/kestrel/consensus/core/package-info.java).
+
+## Fitness to lead
+
+A list of causes had missed the index, and would miss the next. So there are two watches. A node says whether it would take appends; one that
+would not hands over, is passed over, and is not yet added. And a leader watches the result: if appends wait for one and a half election timeouts
+and none commits, it gives way, provided that there is a healthy majority. With one bit flipped in the leader's index at 10 million events,
+the longest pause fell from 29 s (at 12 million) to 0.1 s.
+
+- It resigns, and tells its followers so, when its log has not reached them. A handover would need the very sends that fail.
+- The cause may be no node's fault, such as one huge entry on slow links. So a leader that gave way counts as unfit for a time that doubles,
+  and the voters run out of successors.
+- Not covered: appends that hang before they reach the sequencer, while the node is ready and its log's writes return.
+
+A leader hands over before it is removed. That alone leaves the wedge, since a voter that is being removed can win an election during the change.
+So such a node may also stand, as in the Raft thesis, which JRaft does not allow by itself.
+
+## The simulation
+
+It runs the real `VoterCore` and `Rejoin` over a stand-in for JRaft, with kills, power cuts, old and empty disks, seals, floors, vouching,
+one-way cuts, sick disks and changes of membership. A build runs 400 seeds of each of three shapes, and catches six planted bugs. One longer run,
+of 20,000 further seeds for each of four shapes, held 618,000 terms and 34,572 changes of voters, and found nothing.
+
+It found no wrong answer. Its check that commits resume within two seconds, whatever ails a minority, found four outages in the first form of the
+rules above, which had passed every test over sockets. They are in [bugs](bugs.md). It also showed that two sick voters of five, found out one
+after the other, need a limit under a second each: it had been 1 s for a stall and 1.2 s for a lost quorum, and is now 0.9 s for both.
+
+Still outside it: the comparison of a seal with the disk, the exchange of floors (both have stand-ins), founding, and accepting a loss. It never
+puts back a disk from before a change of voters.
+
+## Mutation tests
+
+PIT 1.30 with its stronger operators made 1,143 mutants of `core` and `rejoin`. Those that the simulation missed led to `ScriptedWorld` and
+`RejoinRulesTest`, and to the removal of four needless checks and calls. 27 survive:
+
+| Survivors | Why they change nothing that matters |
+|--:|---|
+| 13 | `<` for `<=` in a comparison of times: one nanosecond. In `Campaign`, `Fitness`, `Followers`, `HandOver`, `Leader`, `LeaderSearch`, `MembershipChange` (2), `PeerPoller` and `SlowLeaderDetector` (3), and the stall limit. |
+| 1 | The same for the grace of an unfit leader: one tick |
+| 4 | A bound where equality is impossible or does the same: two statuses in `PreVote`, a standing in `Rejoin`, a settled index in `Campaign`, a barrier with no body |
+| 4 | A shortcut that gives what the long way gives: three in `Campaign`, one in `Voters` |
+| 3 | A test for null that the static analysis needs: `Leader`, `LeadershipProof`, `StepDownPolicy` |
+| 2 | A condition that is always true: `List.add` in `Campaign`, and one that the compiler makes for a record pattern |
+
+## Five voters after a one-way partition
+
+A run on separate machines had fallen from 85,000 appends a second to 45,000 after a one-way partition, and had not recovered 15 s later. Its logs
+are gone. We guessed at elections that went on, or at two voters catching up at once. [This script](paths/one-way-partition/run.py) repeats it on
+that build, with a core for each voter and more load than the leader can take, as then. One run; events a second, in steps of 5 s:
+
+| | Before | From the fault on |
+|---|--:|---|
+| Two followers are mute for 10 s | 9,813 | 14,209, 13,592; mended: 10,472, 11,047, 11,766 |
+| The leader and a follower are | 14,327 | 3,836, 7,131; mended: 8,194, 10,170, 10,527, 8,020, 10,317, 10,549 |
+| No partition: a handover to a voter that has never led | 9,496 | 2,275, 3,800, 5,854, 7,087, 9,483 |
+
+There was one election, and every voter was level within 5 s of the mending. **The partition only moved the lead, to a process that had never run
+the leader's code.** On full cores the compiler gets a quarter to a third of them, and needs tens of seconds. With two cores a voter and a third
+of the leader's to spare, the compiler took 50 to 85% of a core for 20 s, and the rate was back within 10 s. The present build does the same on
+full cores, and no leader gave way there without a fault. The cure is [warm code](warm-up.md), not another rule.
