@@ -82,6 +82,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [memory-account](memory-account.md): one account for what requests hold, and our own HTTP/2 server
 - [front-door](front-door.md): a batched gRPC stream, and HTTP beside it
 - [client](client.md): failing over without a storm
+- [client-path](client-path.md): a final "no", one limit on calls in flight, and less garbage
 - [client-cost](client-cost.md): what a call costs the client, and its own gRPC transport
 - [umadb-layer](umadb-layer.md): serving UmaDB's clients, which send no key
 - [security](security.md): where tokens live, revoking them on open streams, web pages, private files and the audit log

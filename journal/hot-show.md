@@ -1,5 +1,7 @@
 # The hot show: turns, groups, a gate and waves
 
+The gate and the waves have since given way to [limits in the store](limits-and-rules.md) and [one limit on calls](client-path.md).
+
 **The problem.** 50,000 buyers want one code. Under a plain condition one append wins each round, however many try. In
 [the peers' spike](paths/spikes/peers/RESULTS.md) nearly every attempt was wasted, and buyers were still waiting after 40 s.
 

@@ -43,3 +43,19 @@ Clauses with `tolerate` never queue, because many can win a round.
 
 We took it that a Conflict over committed events needs no proof of leadership, since counts only grow. But it also says "your
 key is unused", and a deposed leader cannot know that. Losers now share a confirmation round; see [bugs](bugs.md).
+
+## Turns became exclusive
+
+Releasing a loser gave it only a chance: the last winner, who had heard first, was often back before it. And a loser kept its place in line after it had won. Of eight workers on one
+counter, three won over 1,000 times each in 12 s, and five at most 3 times.
+
+| Option | |
+|---|---|
+| Only forget a winner's place | A near worker still beats a distant one in every round. `TurnsTest` fails when attempts are not deferred. |
+| Delay the winner's Committed | It does nothing about newcomers. Not built. |
+| **While one has the turn, defer the others' attempts** | Chosen. The eight won 276 to 278 times each. |
+
+A round now ends with the holder's answer, so the line no longer polls the index. A retry is recognised by its connection as well as by its tags, and only for the same contest, compared in full: two tags with one
+`String.hashCode` used to look like a storm, and held a final Conflict for 4.9 s.
+
+**The price** is the rate of a hot tag, since each round now waits for one particular client. The eight won 2,200 and 2,800 times in all, where they had won 3,300 and 5,000 (single runs, on a busy machine).
