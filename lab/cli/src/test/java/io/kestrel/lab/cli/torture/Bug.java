@@ -32,7 +32,7 @@ enum Bug {
     FRESH_READS_ASK_NOBODY(
             Fault.LEADER_ISOLATED, Promise.FRESH_IS_FRESH, new Replaced("node.read.ReadIndex", "get", "anyHeadWillDo")),
     SUBSCRIPTION_SKIPS(
-            Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.LiveSubscription", "mayMatch")),
+            Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.Subscriptions", "deliver")),
     /** A client's own deadline would hide this over gRPC. */
     ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.call.Call", "commit"));
 
