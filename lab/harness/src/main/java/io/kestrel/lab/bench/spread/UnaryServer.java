@@ -71,14 +71,18 @@ final class UnaryServer implements BareServer {
     private <T> StreamObserver<T> observer(Consumer<T> onValue, Consumer<AppendResult> onFailure) {
         ManagedChannel used = channel;
         return new StreamObserver<>() {
-            @Override
-            public void onNext(T value) {
+            private boolean answered;
+
+@Override
+public void onNext(T value) {
+answered = true;
                 onValue.accept(value);
             }
 
             @Override
             public void onError(Throwable error) {
-                onFailure.accept(toAnswer(error, used));
+                // A node can die between its answer and its status.
+if (!answered) onFailure.accept(toAnswer(error, used));
             }
 
             @Override
