@@ -58,8 +58,12 @@ public final class FairScheduler {
 
     private void shift() {
         long beganNanos = System.nanoTime();
+        long breakNanos = beganNanos - dueSinceNanos;
+        // On starved cores a break can take seconds. What has been read must not wait through one after another.
         long endNanos = beganNanos
-                + Math.clamp(SHIFT_PER_BREAK * (beganNanos - dueSinceNanos), SHORTEST_SHIFT_NANOS, LONGEST_SHIFT_NANOS);
+                + Math.max(
+                        breakNanos,
+                        Math.clamp(SHIFT_PER_BREAK * breakNanos, SHORTEST_SHIFT_NANOS, LONGEST_SHIFT_NANOS));
         try {
             while (System.nanoTime() - endNanos < 0 && lanes.poll() instanceof Lane lane) lane.takeTurn();
         } finally {

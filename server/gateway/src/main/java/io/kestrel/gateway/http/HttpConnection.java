@@ -172,8 +172,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         long nowNanos = System.nanoTime();
         long unreadNanos = Transport.sinceArrival(channel).toNanos();
         long stamp = lane.shedder().onArrival(nowNanos) - (pipelined ? 0 : unreadNanos);
+        boolean spared = isSpared(next.head());
+        if (!spared && !pipelined && lane.shedder().sheds(stamp, lane.othersWaiting())) {
+            // Now, since on starved cores the rest of this pass over the sockets may take seconds.
+            serve(next, Duration.ZERO, true);
+            return;
+        }
         lane.add(() -> {
-            boolean spared = isSpared(next.head());
             boolean shed = !spared && lane.shedder().sheds(stamp, lane.othersWaiting());
             if (channel.isActive())
                 serve(next, Duration.ofNanos(spared ? 0 : unreadNanos + System.nanoTime() - nowNanos), shed);

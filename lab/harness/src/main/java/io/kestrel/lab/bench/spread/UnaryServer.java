@@ -73,16 +73,16 @@ final class UnaryServer implements BareServer {
         return new StreamObserver<>() {
             private boolean answered;
 
-@Override
-public void onNext(T value) {
-answered = true;
+            @Override
+            public void onNext(T value) {
+                answered = true;
                 onValue.accept(value);
             }
 
             @Override
             public void onError(Throwable error) {
                 // A node can die between its answer and its status.
-if (!answered) onFailure.accept(toAnswer(error, used));
+                if (!answered) onFailure.accept(toAnswer(error, used));
             }
 
             @Override
