@@ -46,9 +46,13 @@ public final class LoadShedder {
         return clockNanos;
     }
 
+    public long waitedNanos(long stamp) {
+        return clockNanos - stamp;
+    }
+
     /** @param othersWaiting of the same client. One with few is not the cause, and would just send them again. */
     public boolean sheds(long stamp, int othersWaiting) {
-        long waitedNanos = clockNanos - stamp;
+        long waitedNanos = waitedNanos(stamp);
         if (waitedNanos <= targetNanos || othersWaiting < modestRequests) {
             lastShortWaitNanos = clockNanos;
             return false;

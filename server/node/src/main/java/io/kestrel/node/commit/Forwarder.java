@@ -124,6 +124,7 @@ final class Forwarder {
             PendingAppend pending = in.get() == GROUP
                     ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
                     : new PendingAppend(decodeRuleChange(in), caller);
+            pending.hadTurn = true;
             return caller.charge().tryGrow(Charge.ofRequest(0, fieldsOf(pending.group)))
                     ? appendHere.apply(pending)
                     : refuse(Unavailable.overloaded());

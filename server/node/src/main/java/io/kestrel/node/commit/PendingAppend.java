@@ -57,6 +57,9 @@ final class PendingAppend implements Deadlines.Watched {
     final Findings findings;
     final CompletableFuture<List<AppendResult>> answer = new CompletableFuture<>();
 
+    /** Whether it has waited in the fair queue already. */
+    volatile boolean hadTurn;
+
     private final long giveUpNanos;
     private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.WAITING);
     /** Null once it has left. */

@@ -113,14 +113,19 @@ final class Resolver {
     }
 
     private void resolveInPool(PendingAppend pending, boolean headIsConfirmed) {
-        pool.submit(pending.caller, () -> {
-                    // So under overload the queue forms in the pool, where clients take turns.
-                    while (commitLoop.isBacklogged() && !pending.isAnswered()) LockSupport.parkNanos(BACKLOG_NANOS);
-                    if (pending.isAnswered()) return pending;
-                    IndexView view = indexed.view();
-                    passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
-                    return pending;
-                })
+        pool.submit(
+                        pending.caller,
+                        () -> {
+                            pending.hadTurn = true;
+                            // So under overload the queue forms in the pool, where clients take turns.
+                            while (commitLoop.isBacklogged() && !pending.isAnswered())
+                                LockSupport.parkNanos(BACKLOG_NANOS);
+                            if (pending.isAnswered()) return pending;
+                            IndexView view = indexed.view();
+                            passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
+                            return pending;
+                        },
+                        pending.hadTurn)
                 .whenComplete((_, failure) -> {
                     if (failure != null) giveUp(pending, failure);
                 });

@@ -51,7 +51,7 @@ public final class FairPool implements AutoCloseable {
 
     private boolean closed;
 
-    private record Task<T>(Caller caller, Supplier<T> work, CompletableFuture<T> result, long stamp) {}
+    private record Task<T>(Caller caller, Supplier<T> work, CompletableFuture<T> result, long stamp, boolean begun) {}
 
     private static final class Client {
         final long id;
@@ -87,8 +87,13 @@ public final class FairPool implements AutoCloseable {
      * that is still walking the index at the deadline is ended. So is a long walk for which there is no room, so work must have no
      * effect until it has walked. */
     public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work) {
+        return submit(caller, work, false);
+    }
+
+    /** @param begun its request has had a turn here before. It goes ahead of its client's others and is not shed, or that turn would be wasted. */
+    public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work, boolean begun) {
         var result = new CompletableFuture<T>();
-        enqueue(caller, work, result);
+        enqueue(caller, work, result, begun);
         return result;
     }
 
@@ -98,7 +103,7 @@ public final class FairPool implements AutoCloseable {
     }
 
     /** The memory account bounds the queue. */
-    private <T> void enqueue(Caller caller, Supplier<T> work, CompletableFuture<T> result) {
+    private <T> void enqueue(Caller caller, Supplier<T> work, CompletableFuture<T> result, boolean begun) {
         long nowNanos = System.nanoTime();
         acquire();
         try {
@@ -106,8 +111,10 @@ public final class FairPool implements AutoCloseable {
                 Client client = clients.computeIfAbsent(caller.client(), Client::new);
                 // An append that times out is answered at once, but is held here until its turn.
                 caller.charge().retain();
-                client.tasks.addLast(new Task<>(caller, work, result, shedder.onArrival(nowNanos)));
-                if (offerTurn(client)) wakeOne();
+                var task = new Task<>(caller, work, result, shedder.onArrival(nowNanos), begun);
+                if (begun) client.tasks.addFirst(task);
+                else client.tasks.addLast(task);
+                if (offerTurn(client, false)) wakeOne();
                 if (runnable.size() > idleThreads) spareThreads.onBacklog();
                 return;
             }
@@ -152,12 +159,12 @@ public final class FairPool implements AutoCloseable {
     private void takeTurns() {
         Condition woken = lock.newCondition();
         Client client = null;
+        boolean shed = false;
         while (true) {
             Task<?> task;
-            boolean shed;
             acquire();
             try {
-                if (client != null) finished(client);
+                if (client != null) finished(client, shed);
                 if (threads > wantedThreads && !closed) {
                     threads--;
                     wakeOne();
@@ -176,10 +183,10 @@ public final class FairPool implements AutoCloseable {
                 if (client == null) return;
                 client.inTurn = false;
                 client.running++;
-                task = client.tasks.removeFirst();
-                // A stream's stretch waits for all the others by design.
-                shed = client.id != STREAMS && shedder.sheds(task.stamp(), client.tasks.size());
-                offerTurn(client);
+                shed = isToBeShed(client);
+                task = shed || !isFallingBehind(client) ? client.tasks.removeFirst() : client.tasks.removeLast();
+                // A refusal does not use up the turn, or a client with a backlog would get nothing but refusals.
+                offerTurn(client, shed);
                 if (!runnable.isEmpty()) wakeOne();
             } finally {
                 lock.unlock();
@@ -208,17 +215,33 @@ public final class FairPool implements AutoCloseable {
         lock.lock();
     }
 
-    private void finished(Client client) {
-        client.running--;
-        if (client.running == 0 && client.tasks.isEmpty()) clients.remove(client.id);
-        else offerTurn(client);
+    private boolean isToBeShed(Client client) {
+        Task<?> oldest = client.tasks.getFirst();
+        // A stream's stretch waits for all the others by design.
+        if (client.id == STREAMS) return false;
+        return oldest.caller().nanosLeft() <= 0
+                || (!oldest.begun() && shedder.sheds(oldest.stamp(), client.tasks.size() - 1));
     }
 
-    private boolean offerTurn(Client client) {
+    /** Served in order, all its work would begin too late to finish. So the newest goes first. */
+    private boolean isFallingBehind(Client client) {
+        Task<?> oldest = client.tasks.getFirst();
+        return !oldest.begun()
+                && shedder.waitedNanos(oldest.stamp()) > oldest.caller().nanosLeft();
+    }
+
+    private void finished(Client client, boolean keepsTurn) {
+        client.running--;
+        if (client.running == 0 && client.tasks.isEmpty()) clients.remove(client.id);
+        else offerTurn(client, keepsTurn);
+    }
+
+    private boolean offerTurn(Client client, boolean atOnce) {
         int mostRunning = client.id == STREAMS ? coresForLongWalks : threadsForOneClient;
         if (client.inTurn || client.tasks.isEmpty() || client.running >= mostRunning) return false;
         client.inTurn = true;
-        runnable.addLast(client);
+        if (atOnce) runnable.addFirst(client);
+        else runnable.addLast(client);
         return true;
     }
 
@@ -244,7 +267,7 @@ public final class FairPool implements AutoCloseable {
     private void replaceThisThread(Client client) {
         acquire();
         try {
-            finished(client);
+            finished(client, false);
         } finally {
             lock.unlock();
         }

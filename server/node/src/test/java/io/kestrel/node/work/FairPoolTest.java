@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -45,6 +46,24 @@ class FairPoolTest {
         diskAnswers.complete(true);
 
         assertThatThrownBy(greedy.get(100)::join).hasMessageContaining("overloaded");
+    }
+
+    @Test
+    void aBacklogOfOverdueWorkCostsItsClientNoTurnsAndBegunWorkGoesFirst() {
+        List<String> order = new CopyOnWriteArrayList<>();
+        try (var single = new FairPool("test", 1, new Failures(_ -> {}), () -> () -> false)) {
+            var _ = single.submit(client(9), diskAnswers::join);
+            for (int i = 0; i < 100; i++) single.submit(Caller.within(1, Duration.ZERO), () -> order.add("overdue"));
+            var _ = single.submit(client(1), () -> order.add("behind the overdue"));
+            var _ = single.submit(client(2), () -> order.add("new"));
+            var last = single.submit(client(2), () -> order.add("newer"));
+            var _ = single.submit(client(2), () -> order.add("begun"), true);
+
+            diskAnswers.complete(true);
+
+            last.join();
+        }
+        assertThat(order).containsExactly("behind the overdue", "begun", "new", "newer");
     }
 
     @Test
