@@ -122,3 +122,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - The client sent a costly read to one node after another, and each walked the index for it. `ReadTest.aCostlyReadIsNotBegunAgainOnOtherNodes`
 - `rule check` on three million tags took minutes: every page read through every memtable, also those that the files held. `HandOverSimulationTest` checks the pages.
 - One token could take all the connections that the limit on open files allows. `ConnectionLimitTest`
+- On starved cores a connection with a backlog committed almost nothing: each of its turns in the pool went to a refusal. `FairPoolTest.aBacklogOfOverdueWorkCostsItsClientNoTurnsAndBegunWorkGoesFirst`
+- `bench overload --unary` failed its audit when the leader died between an answer and its status: the driver took both the answer and the error, and sent the append again. No test.

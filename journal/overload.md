@@ -4,9 +4,44 @@
 election, and be back to normal 2 s after the load eases. The same should hold if the leader dies in mid-rush, and with clients
 that are not ours. Yet a burst that it can absorb within a second or so should cost nobody an answer.
 
-**Where it stands.** With cores of its own a healthy cluster keeps 80 to 108% of its peak, and with our client is normal within a second. A kill starts no
-storm: the rate is low for about five seconds, while the new leader compiles. **That usually misses the share after a kill** (53 to 93% in
-the latest runs). Clients that are not ours recover more slowly, and [unary calls](#unary-calls) are not protected.
+**Where it stands.** Every protocol now refuses its excess with a time to retry. The share after a kill and the time to recover are still missed, most of all over HTTP.
+[The next section](#one-rule-for-every-queue) is the present design of the node. Those after it are the earlier one, and the measurements that led here.
+
+## One rule for every queue
+
+The node had a rule of its own for each queue: a span of arrivals for streams, a run of late requests for HTTP, counts for the pools, and none for unary calls
+or for what peers forward. Now [one account](memory-account.md) bounds memory, and `LoadShedder` judges waits: on the event loops, in the pools, and at the start of a virtual thread.
+
+| Change | Why |
+|---|---|
+| Unary calls and HTTP requests are read at once, and wait in the loop's fair queue | In a socket they could not be shed |
+| Unary appends and reads, and HTTP counts, use no thread | Their queue stood among the virtual threads |
+| A forwarded append waits in the leader's pool, undecoded | Its queue stood in the peer's socket. By reading; no run showed a gain. |
+| A client's newest 64 requests are spared | A client that asks little is not the cause |
+| `LargeAppendLimiter` stays | It paces the log, which no queue before it does. Its gain is [measured below](#one-client-against-the-others). |
+
+`bench overload --scale 0.1 --pin 0-3 --warm-up 35 --seconds 8`, with the driver on the other four cores of an 8-core machine. One run a row; the peak itself varies by half between runs,
+and the first rush is a smaller multiple where the second measurement was higher. "Before" has the account and the new server, but the old rule for HTTP and no shedding in the pools.
+The later rows held an overloaded queue to 100 ms and spared nobody. They were not repeated on the final build.
+
+| Client | Rule | Peak /s | First rush | Share of peak | Recovery, s | Share after kill | Recovery, s | Not sent |
+|---|---|---|---|---|---|---|---|---|
+| Bare streams | before | 59,138 | 3.0× | 0.82 | **never** | **0.67** | 0.75 | **154,394** |
+| Bare streams | one rule | 52,512 | 2.0× | **0.72** | **2.25** | **0.47** | **4.75** | **10,764** |
+| Bare streams | one rule | 56,587 | 2.8× | 0.86 | **never** | **0.64** | **5** | **88,982** |
+| Unary | one rule | 46,494 | 0.8× | 0.52 | 1 | **0.27** | **never** | **565,101** |
+| HTTP | before | 11,517 | 1.8× | 0.71 | **never** | 0.63 | **never** | 0 |
+| HTTP | a standing queue is held to 100 ms | 18,298 | 1.1× | 0.58 | **never** | 0.65 | **never** | 0 |
+| HTTP | **to 20 ms** | 14,584 | 1.3× | 0.99 | **2.25** | 0.58 | **never** | 0 |
+
+"Never" is not within the 8 s that were watched. Every call that was sent got an answer or a refusal with a time to retry. For bare streams the new rule is no better than the old.
+In the one such run that we sampled, no node held over 51 MB and no socket was full, so the calls that were not sent seem to have waited in the driver.
+
+An HTTP client's backlog waits in its own pool of connections, where the node cannot see it, and drains only if answers are quick. So for HTTP a queue that merely
+stands is shed too. Only the target of 20 ms brought a recovery. Its price is that a large pool that is always busy gets refusals, and a fifth less done.
+
+**What went wrong.** On starved cores the fault run found that next to nothing committed over its busiest connections. In the pool a refusal used up its client's turn, what was served in order
+had no time left, and a forwarded append queued and was shed twice. Now a refusal costs no turn, begun work goes first, and a client that has fallen behind is served newest first.
 
 ## What made it collapse
 
