@@ -85,7 +85,7 @@ public final class OverloadScenario implements Scenario {
             long elections = term() - firstTerm;
 
             // The compiler may not have finished the first time, and a low peak would flatter every share.
-            double peak = Math.max(firstPeak, peak(half.dividedBy(5), half));
+            double peak = Math.max(Math.max(firstPeak, healthy.committedPerSecond()), peak(half.dividedBy(5), half));
             long secondTerm = term();
             LocalNode leader = bed.cluster().leader();
             offer("rush", protocol.rush * peak);

@@ -25,6 +25,10 @@ final class Rush implements AutoCloseable {
     private final Meter meter;
     private final Payloads payloads;
     private final SplittableRandom seeds;
+
+    /** How many {@link #keepUnderWay} has found that the store takes. */
+    private final AtomicInteger buyers = new AtomicInteger(Integer.MAX_VALUE);
+
     private final List<Pacer> pacers = new ArrayList<>();
 
     Rush(Shop shop, long seed) {
@@ -50,11 +54,11 @@ final class Rush implements AutoCloseable {
     void keepUnderWay(int mostBuyers) {
         close();
         Pacer pacer = newPacer();
-        var buyers = new AtomicInteger(mostBuyers);
+        buyers.accumulateAndGet(mostBuyers, Math::min);
         var unanswered = new AtomicLong(meter.unanswered());
         pacer.repeat(_ -> REVIEWS_PER_SECOND, _ -> {
             long now = meter.unanswered();
-            double factor = now > unanswered.getAndSet(now) ? 0.8 : 1.02;
+            double factor = now > unanswered.getAndSet(now) ? 0.9 : 1.03;
             buyers.set(Math.min(mostBuyers, (int) Math.ceil(buyers.get() * factor)));
         });
         pacer.repeat(_ -> TOP_UPS_PER_SECOND, intended -> {
