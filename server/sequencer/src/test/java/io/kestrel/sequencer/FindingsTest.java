@@ -1,0 +1,164 @@
+package io.kestrel.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.Abandoned;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the committed log alone settles, and how little it is asked. */
+class FindingsTest {
+    private static final RuleSet RULES = RuleSet.EMPTY.with(Rule.onPrefix("seat", "seat:", 1, "Sold"));
+    private static final Committed FIRST_AGAIN = new Committed(Position.of(1), Position.of(1), true);
+
+    private final PlainLog log = new PlainLog();
+    private final RecordingIndex index = new RecordingIndex(log);
+
+    @Test
+    void theIndexIsAskedOnlyAboutWhatIsNew() {
+        log.add(buy("seat:1"));
+        Clause fewSold = new Clause(Query.ofTypes("Sold"), Position.START, 5);
+        Findings findings = new Findings(Group.of(buy("seat:9").onlyIf(unsold("seat:9"), fewSold)));
+
+        findings.advance(index).advance(index);
+        assertThat(index.questions()).containsExactly("key", "newest after 0", "count after 0");
+
+        log.add(buy("seat:2"));
+        findings.advance(index);
+        assertThat(index.questions()).containsExactly("key", "newest after 1", "count after 1");
+
+        log.close("another", abandoned());
+        findings.advance(index);
+        assertThat(index.questions()).containsExactly("key");
+    }
+
+    @Test
+    void aKeyThatWasClosedWhileNoEventCameIsFound() {
+        log.add(buy("seat:1"));
+        Append late = buy("seat:2");
+        Findings findings = new Findings(Group.of(late)).advance(index);
+
+        log.close(late.key(), abandoned());
+
+        assertThat(Sequencer.turnAway(findings.advance(index)))
+                .containsExactly(abandoned().asDuplicate());
+    }
+
+    @Test
+    void aRepeatCostsOneLookUpAndAnyReplicaAnswersIt() {
+        Append sale = buy("seat:1");
+        log.add(sale);
+        Findings findings = new Findings(Group.of(sale)).advance(index, RULES);
+        log.add(buy("seat:2"));
+        findings.advance(index, RULES);
+
+        assertThat(index.questions()).containsExactly("key");
+        assertThat(Sequencer.turnAway(findings)).containsExactly(FIRST_AGAIN);
+        assertThat(leader().admit(findings)).isEqualTo(new Verdict(List.of(FIRST_AGAIN), 0, false, 0));
+    }
+
+    @Test
+    void aRepeatIsAnsweredThoughItsClauseStartsBeyondTheIndex() {
+        Append sale = buy("seat:1");
+        log.add(sale);
+        Append resent = sale.onlyIf(Clause.noneAfter(Query.ALL, Position.of(7)));
+
+        assertThat(Sequencer.turnAway(find(Group.of(resent)))).containsExactly(FIRST_AGAIN);
+    }
+
+    @Test
+    void aBuyerOfASoldSeatIsDoomedAndNoBalanceIsCounted() {
+        log.add(buy("seat:1"));
+
+        Findings findings = new Findings(Group.of(buy("seat:1"))).advance(index, RULES);
+
+        assertThat(findings.isDoomed()).isTrue();
+        assertThat(index.questions()).containsExactly("key", "newest after 0");
+        assertThat(leader().admit(findings))
+                .as("it need wait for nothing in flight")
+                .isEqualTo(new Verdict(List.of(new Conflict(new BrokenClause(0, Position.of(1)))), 0, false, 0));
+    }
+
+    @Test
+    void aGroupIsDoomedByItsSharedConditionButNotByALaterMember() {
+        log.add(buy("seat:1"));
+
+        assertThat(find(new Group(Condition.of(unsold("seat:1")), List.of(buy("seat:2"))))
+                        .isDoomed())
+                .isTrue();
+        assertThat(find(new Group(Condition.NONE, List.of(buy("seat:2"), buy("seat:1"))))
+                        .isDoomed())
+                .isFalse();
+    }
+
+    @Test
+    void aDoomedAppendWhoseKeyThenCommitsIsARepeatInstead() {
+        log.add(buy("seat:1"));
+        Findings findings = find(Group.of(buy("seat:1").withKey("order")));
+
+        log.add(buy("seat:2").withKey("order"));
+        findings.advance(index);
+
+        assertThat(findings.isRepeat()).isTrue();
+        assertThat(findings.isDoomed()).isFalse();
+    }
+
+    @Test
+    void onlyTheLeaderJudgesAnAppendThatMayCommit() {
+        assertThatThrownBy(() -> Sequencer.turnAway(find(Group.of(buy("seat:1")))))
+                .hasMessageContaining("only the leader");
+    }
+
+    @Test
+    void aLeaderWhoseTipTheIndexHasPassedJudgesNothing() {
+        Sequencer overtaken = leader();
+        log.add(buy("seat:1"));
+        Findings findings = new Findings(Group.of(buy("seat:2"))).advance(index, RULES);
+
+        assertThatThrownBy(() -> overtaken.admit(findings)).hasMessageContaining("beyond the tip");
+    }
+
+    @Test
+    void aRepeatOfAnAppendInFlightWaitsForThatOneAlone() {
+        Sequencer leader = leader();
+        Group sale = Group.of(buy("seat:1"));
+        leader.admit(find(sale));
+        leader.admit(find(Group.of(buy("seat:2"))));
+
+        assertThat(leader.admit(find(sale))).isEqualTo(new Verdict(List.of(FIRST_AGAIN), 0, false, 1));
+    }
+
+    private Findings find(Group group) {
+        return new Findings(group).advance(index);
+    }
+
+    private Sequencer leader() {
+        return new Sequencer(index, RULES, WindowSize.of(1024), new RuleActivity());
+    }
+
+    private static Append buy(String seat) {
+        return Append.of(Event.of("Sold", seat)).onlyIf(unsold(seat));
+    }
+
+    private static Clause unsold(String seat) {
+        return Clause.noneEver(Query.tagged(seat));
+    }
+
+    private static Declined abandoned() {
+        return new Declined(new Abandoned(), Position.of(1), false);
+    }
+}
