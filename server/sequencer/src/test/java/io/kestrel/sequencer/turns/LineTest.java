@@ -1,5 +1,6 @@
 package io.kestrel.sequencer.turns;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Query;
@@ -333,12 +334,12 @@ class LineTest {
 
     private void win(String buyer) {
         head++;
-        turns.onJudged(attempts.remove(buyer), true, now);
+        turns.onJudged(requireNonNull(attempts.remove(buyer)), true, now);
     }
 
     /** Neither a win nor a lost contest: declined, say. */
     private void fail(String buyer) {
-        turns.onJudged(attempts.remove(buyer), false, now);
+        turns.onJudged(requireNonNull(attempts.remove(buyer)), false, now);
     }
 
     private void lose(String... buyers) {
