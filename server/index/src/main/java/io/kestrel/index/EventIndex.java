@@ -1,5 +1,12 @@
 package io.kestrel.index;
 
+import io.kestrel.index.memtable.BatchDigest;
+import io.kestrel.log.batch.ControlRecord;
+import java.util.function.Supplier;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.util.OptionalLong;
+import io.kestrel.index.encoding.ContentDigest;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.DamagedIndexException;
@@ -57,7 +64,8 @@ public final class EventIndex implements AutoCloseable {
         RecentKeyFilter horizon = stored == null
                 ? RecentKeyFilter.NO_FILES
                 : files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
-        var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules());
+        OptionalLong digest = stored == null ? OptionalLong.of(0) : database.get(ContentDigest.key(), value -> ContentDigest.decode(value, stored.head()));
+ var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
         this.memory = new MemtableList(options, flushed, typeCodes, horizon, database::requireSound);
         this.flusher = new Flusher(
                 database,
@@ -117,6 +125,50 @@ public final class EventIndex implements AutoCloseable {
     /** Deletes a closed index, so that the next open starts empty. A crash half way leaves no half index. */
     public static void destroy(Path folder) {
         IndexFolder.destroy(folder);
+    }
+
+    /** Puts a copy that has passed the {@link ContentCheck} in place of a closed index. */
+    public static void replace(Path folder, Path copy) {
+        IndexFolder.replace(folder, copy);
+    }
+
+    /**
+     * Makes a new folder that another node can copy, and returns the head that it ends at.
+     *
+     * @return null, with no folder made, if a flush got in between
+     */
+    public @Nullable ChainHead checkpointTo(Path target) throws IOException {
+        IndexCheckpoint before = files.checkpoint();
+        if (before == null) return null;
+        database.checkpointTo(target);
+        if (before.equals(files.checkpoint())) return before.head();
+        Disk.deleteTree(target);
+        return null;
+    }
+
+    /**
+     * The {@link ContentDigest} of the log through an earlier head. It comes from the batches, and owes nothing to what
+     * the files hold.
+     *
+     * @param following gives the log's batches after that head, in order
+     * @return empty if this index has not passed through that head, has no digest, or has seen the rules change since
+     */
+    public OptionalLong digestAt(ChainHead earlier, Supplier<@Nullable Batch> following) {
+        IndexHead end = memory.end();
+        if (end.digest().isEmpty()) return end.digest();
+        long digest = end.digest().getAsLong();
+        ChainHead reached = earlier;
+        while (reached.isBefore(end.chain())) {
+            Batch batch = following.get();
+            if (batch == null || !reached.accepts(batch) || changesRules(batch)) return OptionalLong.empty();
+            digest -= BatchDigest.of(batch, typeCodes);
+            reached = batch.head();
+        }
+        return reached.equals(end.chain()) ? OptionalLong.of(digest) : OptionalLong.empty();
+    }
+
+    private static boolean changesRules(Batch batch) {
+        return !batch.controlRecords().stream().allMatch(ControlRecord.KeyClosed.class::isInstance);
     }
 
     /** The end of the last batch added. Just after opening, the end of what the files hold. */

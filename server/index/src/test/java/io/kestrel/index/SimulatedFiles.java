@@ -72,9 +72,14 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
     }
 
     private final class Store implements IndexStore {
+        
+
         private volatile @Nullable DamagedIndexException damage;
 
         @Override
+ public void checkpointTo(Path target) { throw new UnsupportedOperationException("the simulation copies no index"); }
+
+@Override
         public Path folder() {
             return Path.of("simulated");
         }

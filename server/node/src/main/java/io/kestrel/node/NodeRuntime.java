@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import io.kestrel.node.copy.IndexCopy;
+import io.kestrel.node.copy.FileService;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -117,7 +119,9 @@ final class NodeRuntime implements AutoCloseable {
                 size.subscriptionPace(),
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
-        CallCounters traffic = new CallCounters();
+        if (!follows) own(new FileService(config.folder(), state, network, config.onFatal()));
+IndexCopy indexCopy = own(new IndexCopy(config, state, consensus, network, readIndex, incidents));
+CallCounters traffic = new CallCounters();
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(
                 appends,
@@ -133,7 +137,7 @@ final class NodeRuntime implements AutoCloseable {
                         appends,
                         subscriptions,
                         traffic,
-                        CatchUpGauge.of(state, readIndex),
+                        CatchUpGauge.of(state, readIndex), indexCopy,
                         clockSkew),
                 traffic,
                 memory);
@@ -142,6 +146,7 @@ final class NodeRuntime implements AutoCloseable {
         indexer.start();
         consensus.start(new Applier(state, appends, tree, clockSkew, restart));
         healing.watch(consensus, indexer);
+indexCopy.start();
     }
 
     NodeStore store() {

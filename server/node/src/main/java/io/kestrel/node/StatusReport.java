@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.node.copy.IndexCopy;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.index.api.IndexView;
@@ -29,7 +30,7 @@ record StatusReport(
         Appends appends,
         Subscriptions subscriptions,
         CallCounters traffic,
-        CatchUpGauge catchUp,
+        CatchUpGauge catchUp, IndexCopy indexCopy,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
@@ -44,7 +45,7 @@ record StatusReport(
                 Position.of(state.applied().head().position()),
                 consensus.term(),
                 consensus.history(),
-                progress == null ? waitingFor : waitingFor + ' ' + progress.describe(),
+                ready ? waitingFor : withProgress(waitingFor, progress),
                 Stream.concat(consensus.members().stream(), tree.someReplicas().stream())
                         .toList(),
                 details(progress));
@@ -62,7 +63,12 @@ record StatusReport(
         return state.log().hasRoom() ? null : "its disk is full; free some space, and it carries on by itself";
     }
 
-    private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
+    private @Nullable String withProgress(@Nullable String waitingFor, CatchUpGauge.@Nullable Progress progress) {
+        if (indexCopy.doing() instanceof String copying) return waitingFor + ' ' + copying;
+        return progress == null ? waitingFor : waitingFor + ' ' + progress.describe();
+    }
+
+private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
         details.put(
                 "warnings",

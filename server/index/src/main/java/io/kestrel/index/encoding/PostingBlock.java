@@ -128,6 +128,22 @@ public final class PostingBlock implements PostingRun {
         return size == 0 ? after : position(size - 1);
     }
 
+    /** Equals the {@link #digestOfEnd} of the term's block before this one, and is zero if this says that there is none. */
+    public long digestOfStart(long term) {
+        return after == 0 && earlier.length == 0 ? 0 : digestOf(term, after, earlier);
+    }
+
+    /** For a sealed block. */
+    public long digestOfEnd(long term) {
+        return digestOf(term, through(), talliesThroughEnd());
+    }
+
+    private static long digestOf(long term, long position, long[] tallies) {
+        long sum = 0;
+        for (long tally : tallies) sum += ContentDigest.join(0, tally);
+        return ContentDigest.join(ContentDigest.join(term, position), sum);
+    }
+
     private long[] talliesThroughEnd() {
         long[] tallies = earlier.clone();
         for (int i = 0; i < size; i++) {

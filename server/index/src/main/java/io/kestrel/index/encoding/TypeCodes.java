@@ -27,6 +27,10 @@ public final class TypeCodes {
         return code;
     }
 
+    public int find(byte[] name, int offset, int length, long hash) {
+        return types.find(name, offset, length, hash) + 1;
+    }
+
     public int codeOf(String type) {
         if (asked.get(type) instanceof Integer code) return code;
         int code = types.find(Name.type(type)) + 1;

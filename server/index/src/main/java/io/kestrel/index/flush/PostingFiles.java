@@ -1,5 +1,6 @@
 package io.kestrel.index.flush;
 
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.PostingBlock;
@@ -48,6 +49,7 @@ final class PostingFiles {
             file.put(IndexCheckpoint.key(), frozen.checkpoint().encode());
             if (frozen.newRules() instanceof RuleSet rules)
                 file.put(ControlValues.rulesKey(), ControlValues.encode(rules));
+if (frozen.digest().isPresent()) file.put(ContentDigest.key(), ContentDigest.encode(frozen.head(), frozen.digest().getAsLong()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.index.memtable;
 
+import java.util.OptionalLong;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
@@ -10,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checkpoint where the files end once they hold it
  * @param newRules the rules at its end, if they changed in it
+ * @param digest of the log through its end
  */
 public record ImmutableMemtable(
         Memtable memtable,
         IndexCheckpoint checkpoint,
-        @Nullable RuleSet newRules) {
+        @Nullable RuleSet newRules, OptionalLong digest) {
     public ChainHead head() {
         return checkpoint.head();
     }

@@ -1,5 +1,7 @@
 package io.kestrel.index.memtable;
 
+import java.util.OptionalLong;
+import io.kestrel.index.encoding.ContentDigest;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexClosedException;
@@ -33,7 +35,8 @@ public final class MemtableList {
     private final IndexOptions options;
     private final TypeCodes typeCodes;
     private final Runnable requireSound;
-    private final NameGroup scratch = new NameGroup();
+    private final BatchDigest batchDigest;
+private final NameGroup scratch = new NameGroup();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
@@ -63,6 +66,7 @@ public final class MemtableList {
             Runnable requireSound) {
         this.options = options;
         this.typeCodes = typeCodes;
+this.batchDigest = new BatchDigest(typeCodes);
         this.requireSound = requireSound;
         this.end = flushed;
         this.activeAfter = flushed.chain();
@@ -123,22 +127,28 @@ public final class MemtableList {
     private IndexHead addControlRecords(Batch batch) {
         long closedKeys = end.closedKeys();
         RuleSet rules = end.rules();
+boolean changesRules = false;
         for (ControlRecord record : batch.controlRecords()) {
             if (record instanceof ControlRecord.KeyClosed closedKey) {
                 active.addClosedKey(Name.key(closedKey.key()), closedKey.answer());
                 closedKeys++;
             } else {
                 rules = record.applyTo(rules);
+changesRules = true;
                 activeChangesRules = true;
             }
         }
-        return new IndexHead(batch.head(), closedKeys, rules);
+        long added = batchDigest.finish(batch);
+        if (changesRules) added += ContentDigest.ofRules(rules) - ContentDigest.ofRules(end.rules());
+        OptionalLong before = end.digest();
+        return new IndexHead(batch.head(), closedKeys, rules, before.isEmpty() ? before : OptionalLong.of(before.getAsLong() + added));
     }
 
     /** Returns the group, emptied. */
     private NameGroup addNames(NameGroup names) {
         latestTypeCode = names.addTo(active, typeCodes, latestTypeCode);
-        names.clear();
+        batchDigest.add(names);
+names.clear();
         return names;
     }
 
@@ -169,7 +179,7 @@ public final class MemtableList {
     private void freeze() {
         if (isActiveEmpty()) return;
         var checkpoint = new IndexCheckpoint(head(), typeCodes.assigned(), end.closedKeys());
-        unflushed.add(new ImmutableMemtable(active, checkpoint, activeChangesRules ? end.rules() : null));
+        unflushed.add(new ImmutableMemtable(active, checkpoint, activeChangesRules ? end.rules() : null, end.digest()));
         toFlush = unflushed.size();
         activeAfter = head();
         activeChangesRules = false;

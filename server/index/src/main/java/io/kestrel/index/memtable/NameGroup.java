@@ -1,5 +1,6 @@
 package io.kestrel.index.memtable;
 
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ArrayGrowth;
 import io.kestrel.index.encoding.Hashing;
 import io.kestrel.index.encoding.KeyNames;
@@ -17,6 +18,7 @@ final class NameGroup {
 
     private final int[] bounds = new int[CAPACITY + 1];
     private final long[] hashes = new long[CAPACITY];
+    private final long[] digests = new long[CAPACITY];
     private final long[] positions = new long[CAPACITY];
     /** For a key, how many more events its append has. */
     private final int[] spans = new int[CAPACITY];
@@ -60,6 +62,15 @@ final class NameGroup {
         return typeCode;
     }
 
+    /** Once the group's types have their codes. */
+    void addTo(BatchDigest digest) {
+        for (int i = 0; i < size; i++) {
+            if (bytes[bounds[i]] == Name.TYPE) digest.onType(bytes, bounds[i], bounds[i + 1] - bounds[i], hashes[i]);
+            if (isKey(i)) digest.onKey(digests[i], positions[i], positions[i] + spans[i]);
+            else digest.onTerm(digests[i], positions[i]);
+        }
+    }
+
     private byte[] roomFor(int textLength) {
         int needed = bounds[size] + textLength + 1;
         if (needed > bytes.length) bytes = Arrays.copyOf(bytes, ArrayGrowth.toHold(needed));
@@ -68,7 +79,8 @@ final class NameGroup {
 
     private void staged(int length, long position) {
         hashes[size] = Hashing.of(bytes, bounds[size], length);
-        positions[size] = position;
+        digests[size] = ContentDigest.ofBytes(bytes, bounds[size], length);
+positions[size] = position;
         bounds[size + 1] = bounds[size] + length;
         size++;
     }

@@ -69,6 +69,12 @@ public final class IndexFolder {
         }
     }
 
+    /** A crash half way leaves no index, or one of the two. */
+    public static void replace(Path folder, Path replacement) {
+        destroy(folder);
+        moveOver(replacement, folder);
+    }
+
     private static void moveOver(Path folder, Path target) {
         if (!Files.exists(folder)) return;
         try {

@@ -97,6 +97,9 @@ public interface IndexStore extends AutoCloseable {
     /** See {@code EventIndex#verify}. */
     void verify(LongConsumer throttle);
 
+    /** Makes a new folder that holds the store as it is now. Its large files are hard links, so it takes no time or room. */
+    void checkpointTo(Path target);
+
     DamagedIndexException remember(DamagedIndexException found);
 
     @Nullable

@@ -1,5 +1,7 @@
 package io.kestrel.index.rocks;
 
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Checkpoint;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
@@ -196,6 +198,24 @@ public final class RocksStore implements IndexStore {
     @Override
     public void verify(LongConsumer throttle) {
         new IndexScrubber(this).verifyFiles(throttle);
+    }
+
+    @Override
+    public void checkpointTo(Path target) {
+        call(open -> {
+            try (Checkpoint checkpoint = Checkpoint.create(open)) {
+                checkpoint.createCheckpoint(target.toString());
+                return true;
+            } catch (RocksDBException e) {
+                // That says nothing against the index itself.
+                throw new UncheckedIOException(new IOException(e.getMessage(), e));
+            }
+        });
+    }
+
+    /** They cut the keys into ranges of which none is much larger than a file of each sorted run. */
+    public List<byte[]> firstKeysOfFiles() {
+        return call(RocksDB::getLiveFilesMetaData).stream().map(LiveFileMetaData::smallestKey).toList();
     }
 
     @Override

@@ -135,7 +135,8 @@ public final class Healing implements AutoCloseable {
         details.put("repairedEntries", incidents.repairedEntries.get());
         details.put("rebuiltSidecars", log.repair().rebuiltOffsetIndexes());
         details.put("suffixesSetAside", incidents.suffixesSetAside.get());
-        details.put("scrubPasses", incidents.scrubPasses.get());
+        details.put("indexesCopied", incidents.indexesCopied.get());
+details.put("scrubPasses", incidents.scrubPasses.get());
         details.put("scrubbedBytes", incidents.scrubbedBytes.get());
         details.put("reports", incidents.reports());
         return details;

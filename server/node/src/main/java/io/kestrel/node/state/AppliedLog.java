@@ -74,7 +74,7 @@ public final class AppliedLog {
         return durableHead().position();
     }
 
-    synchronized ChainHead durableHead() {
+    public synchronized ChainHead durableHead() {
         releaseDurable();
         return durableHead;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import java.util.concurrent.CompletableFuture;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
@@ -35,7 +36,9 @@ public final class Indexer implements AutoCloseable {
     private static final long AWAIT_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long AWAIT_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final Path folder;
+    private record Replacement(Path copy, ChainHead head, CompletableFuture<Boolean> done) {}
+
+private final Path folder;
     private final IndexOptions options;
     private final ChainHead origin;
     private final AppliedLog applied;
@@ -47,9 +50,11 @@ public final class Indexer implements AutoCloseable {
     private final ExecutorService reader = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("kestrel-indexer-reader").daemon().factory());
     private final AtomicReference<@Nullable String> rebuildReason = new AtomicReference<>();
-    private final AtomicLong rebuilds = new AtomicLong();
+    private final AtomicReference<@Nullable Replacement> replacement = new AtomicReference<>();
+private final AtomicLong rebuilds = new AtomicLong();
     private volatile @Nullable EventIndex index;
     private volatile boolean held;
+private volatile boolean awaitsCopy;
     private boolean awaitsRoom;
 
     /** Null until the index has been found to end on a batch of this log. */
@@ -95,6 +100,25 @@ public final class Indexer implements AutoCloseable {
         loop.signal();
     }
 
+    /** While another node's index is on its way, adding to this one would only take cores from that. */
+    public void awaitCopy(boolean await) {
+        if (awaitsCopy == await) return;
+        awaitsCopy = await;
+        loop.signal();
+    }
+
+    /**
+     * Moves a verified copy into the index's place, unless the index has come as far by itself. Completes with whether it did.
+     *
+     * @param head where the copy ends, which the applied log on this disk must have reached
+     */
+    public CompletableFuture<Boolean> replaceWith(Path copy, ChainHead head) {
+        var done = new CompletableFuture<Boolean>();
+        replacement.set(new Replacement(copy, head, done));
+        loop.signal();
+        return done;
+    }
+
     /** Null until it has been opened. */
     public @Nullable EventIndex index() {
         return index;
@@ -112,7 +136,8 @@ public final class Indexer implements AutoCloseable {
     private long turn() {
         try {
             if (rebuildReason.get() instanceof String reason) discard(reason);
-            return held ? Loop.UNTIL_SIGNALLED : follow(open());
+            if (replacement.getAndSet(null) instanceof Replacement next) replace(next);
+return held || awaitsCopy ? Loop.UNTIL_SIGNALLED : follow(open());
         } catch (DamagedIndexException damage) {
             rebuild(String.valueOf(damage.getMessage()));
             return AWAIT_REPAIR_NANOS;
@@ -164,13 +189,30 @@ public final class Indexer implements AutoCloseable {
 
     private void discard(String reason) {
         LOG.warn("Rebuilding the index from the log, because {}. This node serves nothing until that is done.", reason);
+        closeIndex();
+EventIndex.setAside(folder);
+        rebuilds.incrementAndGet();
+        rebuildReason.set(null);
+    }
+
+    private void replace(Replacement next) {
+        boolean gains = !(index instanceof EventIndex open) || open.head().isBefore(next.head);
+        try {
+            if (!gains) return;
+            closeIndex();
+            EventIndex.replace(folder, next.copy);
+            LOG.info("The copied index is in use. It reaches position {}.", next.head.position());
+            next.done.complete(true);
+        } finally {
+            next.done.complete(false);
+        }
+    }
+
+    private void closeIndex() {
         indexed.withdraw();
         if (index instanceof EventIndex open) open.close();
         index = null;
         feed = null;
-        EventIndex.setAside(folder);
-        rebuilds.incrementAndGet();
-        rebuildReason.set(null);
     }
 
     @Override

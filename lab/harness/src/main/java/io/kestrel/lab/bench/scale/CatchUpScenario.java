@@ -44,11 +44,14 @@ public final class CatchUpScenario implements Scenario {
 
     private static final double MOST_SLOWDOWN = 2;
     private static final double LONGEST_GAP_MS = 250;
+private static final double LEAST_SHARE_OF_PLAIN_COPY = 0.7;
 
     private final OptionalLong behind;
+private final boolean empty;
     private final @Nullable Elsewhere elsewhere;
 
-    public CatchUpScenario(OptionalLong behind, @Nullable Elsewhere elsewhere) {
+    public CatchUpScenario(OptionalLong behind, boolean empty, @Nullable Elsewhere elsewhere) {
+this.empty = empty;
         this.elsewhere = elsewhere;
         this.behind = behind;
     }
@@ -85,7 +88,7 @@ public final class CatchUpScenario implements Scenario {
         Pacer.sleep(spare);
     }
 
-    private static void runHere(Run run, Absence absence) {
+    private void runHere(Run run, Absence absence) {
         OnSalePlan plan = absence.plan();
         long missed = absence.missedEvents();
         int dataBytes = absence.dataBytes();
@@ -96,10 +99,11 @@ public final class CatchUpScenario implements Scenario {
 
         try (LocalCluster cluster = LocalCluster.prepare(TestBed.clusterOptions(run))) {
             LocalNode away = cluster.nodes().getLast();
-            Past.give(cluster, List.of(away), plan, dataBytes, 0, run::say);
+            if (!empty) Past.give(cluster, List.of(away), plan, dataBytes, 0, run::say);
             Past.give(cluster, cluster.allBut(away), plan, dataBytes, missed, run::say);
             PageCache.writeBack(cluster.dir());
-            if (!cluster.allBut(away).stream().allMatch(node -> PageCache.evict(node.dataDir()))) {
+            PlainCopy plain = empty ? PlainCopy.of(cluster.nodes().getFirst().dataDir(), cluster.dir()) : null;
+if (!cluster.allBut(away).stream().allMatch(node -> PageCache.evict(node.dataDir()))) {
                 run.report().note("The page cache could not be emptied, so the missed events were read from memory.");
             }
             startWithout(cluster, away);
@@ -109,12 +113,21 @@ public final class CatchUpScenario implements Scenario {
                 Runnable requireAlive = () -> {
                     if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
                 };
-                measure(run, bed, sale, new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive), absence);
+                double seconds = measure(run, bed, sale, new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive), absence);
+if (plain != null) compare(run.report(), plain, PlainCopy.bytesIn(away.dataDir()) / seconds);
             }
         }
     }
 
-    /** A start needs every voter, unless someone vouches for the disks of those that are there. */
+    private static void compare(Report report, PlainCopy plain, double bytesPerSecond) {
+        double share = bytesPerSecond / plain.bytesPerSecond();
+        report.figure("plainCopyBytesPerSecond", plain.bytesPerSecond())
+                .figure("catchUpBytesPerSecond", bytesPerSecond)
+                .figure("shareOfPlainCopy", share)
+                .target(Target.atLeast("share of a plain copy's speed", share, LEAST_SHARE_OF_PLAIN_COPY));
+    }
+
+/** A start needs every voter, unless someone vouches for the disks of those that are there. */
     private static void startWithout(LocalCluster cluster, LocalNode away) {
         cluster.allBut(away).forEach(LocalNode::start);
         for (LocalNode node : cluster.allBut(away)) {
@@ -131,7 +144,8 @@ public final class CatchUpScenario implements Scenario {
         }
     }
 
-    private static void measure(Run run, TestBed bed, OnSale sale, Absentee away, Absence absence) {
+    /** Returns how many seconds it took to catch up. */
+private static double measure(Run run, TestBed bed, OnSale sale, Absentee away, Absence absence) {
         Report report = run.report();
         Duration patience = absence.patience();
         var reached = new AtomicLong();
@@ -189,6 +203,7 @@ public final class CatchUpScenario implements Scenario {
                 .target(Target.atMost("longest gap (ms)", during.longestGapMs(), LONGEST_GAP_MS))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
         Figures.noteFailures(report, sale.meter());
+return during.seconds();
     }
 
     /** It is ready, and has indexed all that had been acknowledged a moment ago. */

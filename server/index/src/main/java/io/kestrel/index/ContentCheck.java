@@ -1,0 +1,179 @@
+package io.kestrel.index;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.ControlValues;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.TailCompactionMark;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.IndexScrubber;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.batch.ChainHead;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all of an index that came from elsewhere, and holds it against a {@link ContentDigest} that was computed from the
+ * log. What the digest does not cover follows from what it does, and is checked too: the counts in front of each block,
+ * the types' codes and the number of closed keys.
+ */
+public final class ContentCheck {
+    private static final int ENTRIES_BETWEEN_PROGRESS = 1 << 14;
+
+    private final TypeCodes typeCodes;
+    private long digest;
+    /** Each sealed block adds its end, and every block takes away its start. Blocks that follow each other cancel out. */
+    private long looseEnds;
+
+    private long closedKeys;
+    private long codedTypes;
+
+    private ContentCheck(TypeCodes typeCodes) {
+        this.typeCodes = typeCodes;
+    }
+
+    /**
+     * @param folder of an index that is not open
+     * @param onProgress runs often, on several threads, and may throw to end the check
+     * @throws DamagedIndexException unless the index ends at {@code head} and has that digest
+     */
+    public static void require(Path folder, IndexOptions options, ChainHead head, long digest, Runnable onProgress) {
+        requireThat(Files.exists(folder.resolve("CURRENT")), "it has no manifest");
+        // A scan does not read the filters, and a look-up believes them.
+        List<String> damaged = IndexScrubber.damagedFilesIn(folder);
+        if (!damaged.isEmpty()) throw new DamagedIndexException(damaged.getFirst());
+        onProgress.run();
+try (var store = new RocksStore(folder, options)) {
+            var files = new IndexFiles(store, options.withMemoryBytes(1 << 16), 0);
+            IndexCheckpoint checkpoint = files.checkpoint();
+            if (checkpoint == null || !checkpoint.head().equals(head))
+                throw new DamagedIndexException("it does not end at position " + head.position());
+            OptionalLong claimed = store.get(ContentDigest.key(), value -> ContentDigest.decode(value, head));
+            requireThat(claimed.equals(OptionalLong.of(digest)), "its source computed another digest from the log");
+            var whole = new ContentCheck(files.typeCodes(checkpoint.typeCodesAssigned()));
+            whole.scan(store, 2 * options.threads() - 1, onProgress);
+            requireThat(
+                    whole.digest + ContentDigest.ofRules(files.rules()) == digest,
+                    "its postings, keys or rules are not those of the log");
+            requireThat(whole.looseEnds == 0, "a block's counts do not follow from the blocks before it");
+            requireThat(whole.closedKeys == checkpoint.closedKeys(), "its count of closed keys is wrong");
+            requireThat(whole.codedTypes == checkpoint.typeCodesAssigned(), "it has a code for a type with no events");
+        }
+    }
+
+    private void scan(RocksStore store, int threads, Runnable onProgress) {
+        var cuts = new TreeSet<byte[]>(Arrays::compareUnsigned);
+        cuts.add(new byte[0]);
+        cuts.addAll(store.firstKeysOfFiles());
+        List<CompletableFuture<ContentCheck>> parts = new ArrayList<>();
+        // Closing the pool waits for every scan, so none outlives the store.
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                threads, Thread.ofPlatform().name("index-check-", 1).daemon().factory())) {
+            for (byte[] from : cuts) {
+                byte[] to = cuts.higher(from);
+                parts.add(CompletableFuture.supplyAsync(() -> scanRange(store, from, to, onProgress), pool));
+            }
+        }
+        try {
+            parts.forEach(part -> add(part.join()));
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+        }
+    }
+
+    private ContentCheck scanRange(IndexStore store, byte[] from, byte @Nullable [] to, Runnable onProgress) {
+        var part = new ContentCheck(typeCodes);
+        return store.scan(from, IndexStore.Cache.SPARE, entries -> {
+            for (long seen = 0;
+                    entries.key() instanceof byte[] key && (to == null || Arrays.compareUnsigned(key, to) < 0);
+                    entries.next()) {
+                if (seen++ % ENTRIES_BETWEEN_PROGRESS == 0) onProgress.run();
+                part.add(key, entries.value());
+            }
+            return part;
+        });
+    }
+
+    private void add(ContentCheck part) {
+        digest += part.digest;
+        looseEnds += part.looseEnds;
+        closedKeys += part.closedKeys;
+        codedTypes += part.codedTypes;
+    }
+
+    private void add(byte[] key, byte[] value) {
+        requireThat(key.length > 0 && value.length > 0, "it has an empty entry");
+        if (key[0] == Name.BLOCK) addSealedBlock(key, PostingBlock.decode(value, true));
+        else if (key[0] == Name.TAG || key[0] == Name.TYPE) addTail(key, PostingBlock.decode(value, false));
+        else if (key[0] >= Name.TEXT_KEY && key[0] <= Name.TIMED_KEY) addKey(key, value);
+        else requireThat(isReadByName(key), "it has an entry of an unknown kind");
+    }
+
+    private boolean isReadByName(byte[] key) {
+        return (key[0] == Name.TYPE_CODE && key.length == 3)
+                || Arrays.equals(key, TailCompactionMark.key())
+                || Arrays.equals(key, IndexCheckpoint.key())
+                || Arrays.equals(key, ControlValues.rulesKey())
+                || Arrays.equals(key, ContentDigest.key());
+    }
+
+    private void addSealedBlock(byte[] key, PostingBlock block) {
+        int termAt = 1 + Integer.BYTES;
+        requireThat(key.length > termAt + Long.BYTES && block.size() > 0, "a block is cut short");
+        byte[] term = Arrays.copyOfRange(key, termAt, key.length - Long.BYTES);
+        requireThat(
+                ByteBuffer.wrap(key).getInt(1) == term.length
+                        && ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) == block.through(),
+                "a block lies under another's name");
+        long name = ContentDigest.ofBytes(term);
+        addPostings(name, block);
+        looseEnds += block.digestOfEnd(name);
+    }
+
+    private void addTail(byte[] term, PostingBlock tail) {
+        requireThat(tail.size() > 0, "a tail is empty");
+        addPostings(ContentDigest.ofBytes(term), tail);
+        if (term[0] != Name.TYPE) return;
+        int code = typeCodes.find(term, 0, term.length, new Name(term).hash);
+        requireThat(tail.typeCode(0) == code, "a type has the wrong code");
+        if (code != TypeCodes.UNCODED) codedTypes++;
+    }
+
+    private void addPostings(long term, PostingBlock block) {
+        for (int i = 0; i < block.size(); i++)
+            digest += ContentDigest.ofPosting(term, block.position(i), block.typeCode(i));
+        looseEnds -= block.digestOfStart(term);
+    }
+
+    private void addKey(byte[] name, byte[] value) {
+        if (ControlValues.isClosedKey(value)) {
+            digest += ContentDigest.ofClosedKey(name, value);
+            closedKeys++;
+            return;
+        }
+        var in = new Varints.Reader(value);
+        long first = in.next();
+        digest += ContentDigest.ofKey(ContentDigest.ofBytes(name), first, first + in.next());
+    }
+
+    private static void requireThat(boolean holds, String otherwise) {
+        if (!holds) throw new DamagedIndexException(otherwise);
+    }
+}

@@ -1,0 +1,214 @@
+package io.kestrel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.ControlValues;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.Event;
+import io.kestrel.model.Rule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One index is copied. Another, of the same log but flushed differently, says what the copy must hold. */
+@SuppressWarnings("NullAway.Init")
+class CopiedIndexTest {
+    private static final IndexOptions OPTIONS = IndexOptions.TINY.withThreads(2);
+    private static final long ALL = Long.MAX_VALUE;
+
+    private interface Change {
+        /** Null deletes the entry. */
+        byte @Nullable [] apply(byte[] value);
+    }
+
+    @TempDir
+    Path dir;
+
+    private final History history = new History(ChainHead.EMPTY);
+    /** With more types than there are codes. */
+    private final RandomTraffic traffic = new RandomTraffic(new SplittableRandom(1), 5000).withControlRecords();
+
+    private ChainHead head;
+    private long digest;
+    private int copies;
+
+    @BeforeEach
+    void indexOneLogTwice() {
+        try (var source = open("source");
+                var witness = EventIndex.open(dir.resolve("witness"), IndexOptions.SMALL, () -> ALL)) {
+            for (int i = 0; i < 1200; i++) traffic.commitTo(history);
+            var rule = new Rule("last", "seat:", true, List.of("Sold"), List.of(), 1);
+            history.commit(Map.of(), List.of(new ControlRecord.RuleAdded(rule)));
+            history.batches.forEach(source::add);
+            source.settle();
+            head = history.head();
+            history.batches.forEach(witness::add);
+            List<Batch> later = new ArrayList<>();
+            for (int i = 0; i < 20; i++) later.add(history.append("later" + i, Event.of("Later", "fan:" + i)));
+            later.forEach(witness::add);
+            digest = witness.digestAt(head, later.iterator()::next).orElseThrow();
+        }
+    }
+
+    @Test
+    void aSoundCopyPassesAndGoesOnLikeAnyIndex() throws IOException {
+        Path copy = copy();
+        check(copy);
+        EventIndex.replace(dir.resolve("receiver"), copy);
+        try (var receiver = open("receiver");
+                var witness = open("witness")) {
+            history.batches.stream().filter(batch -> head.isBefore(batch.head())).forEach(receiver::add);
+            for (int i = 0; i < 300; i++) traffic.interrogate(receiver.view(), history);
+            assertThat(receiver.view().end().digest())
+                    .isPresent()
+                    .isEqualTo(witness.view().end().digest());
+        }
+    }
+
+    @Test
+    void whateverIsMissingOrChangedIsFoundThoughEveryChecksumIsRight() throws IOException {
+        BiPredicate<byte[], byte[]> tail = (key, _) -> key[0] == Name.TAG;
+        BiPredicate<byte[], byte[]> committedKey = (key, value) -> key[0] == Name.TIMED_KEY && value[0] != 0;
+        BiPredicate<byte[], byte[]> closedKey = (key, value) -> key[0] == Name.TIMED_KEY && value[0] == 0;
+        refused(tail, _ -> null);
+        refused((key, _) -> key[0] == Name.TYPE, _ -> null);
+        refused((key, _) -> key[0] == Name.BLOCK, _ -> null);
+        refused(committedKey, _ -> null);
+        refused(closedKey, _ -> null);
+        refused(committedKey, CopiedIndexTest::withLastBitFlipped);
+        refused(tail, CopiedIndexTest::withLastBitFlipped);
+        refused((key, _) -> Arrays.equals(key, ControlValues.rulesKey()), _ -> null);
+        refused((key, _) -> Arrays.equals(key, IndexFiles.typeCodeKey(1)), _ -> Name.type("Other").bytes);
+        refused((key, _) -> Arrays.equals(key, IndexCheckpoint.key()), CopiedIndexTest::withLastBitFlipped);
+        refused((key, _) -> Arrays.equals(key, ContentDigest.key()), CopiedIndexTest::withLastBitFlipped);
+        // The one posting that would sell a seat twice.
+        refused((key, value) -> key[0] == Name.TAG && PostingBlock.decode(value, false).size() > 1, value -> {
+            PostingBlock whole = PostingBlock.decode(value, false);
+            return whole.cutAfter(whole.newest() - 1).encode(new Varints.Writer());
+        });
+        // Every posting is there, but a count would be off by one.
+        refused((key, value) -> key[0] == Name.TAG && PostingBlock.decode(value, false).after() > 0, value -> {
+            var in = new Varints.Reader(value);
+            var before = new Varints.Writer();
+            for (int i = 0; i < 4; i++) before.add(in.next());
+            byte[] changed = value.clone();
+            changed[before.take().length] ^= 1;
+            return changed;
+        });
+    }
+
+    @Test
+    void aFileThatIsDamagedOrMissingIsFound() throws IOException {
+        Path copy = copy();
+        Path table;
+        try (var tables = Files.newDirectoryStream(copy, "*.sst")) {
+            table = tables.iterator().next();
+        }
+        byte[] bytes = Files.readAllBytes(table);
+        Files.delete(table);
+        assertThatThrownBy(() -> check(copy)).isInstanceOf(DamagedIndexException.class);
+        bytes[0] ^= 1;
+        Files.write(table, bytes);
+        assertThatThrownBy(() -> check(copy)).isInstanceOf(DamagedIndexException.class);
+    }
+
+    @Test
+    void thereIsNoDigestForAnotherLogOrAcrossAChangeOfRules() {
+        try (var witness = open("witness")) {
+            var foreign = new ChainHead(head.position(), ChainHead.EMPTY.hash(), head.timestampMillis());
+            assertThat(witness.digestAt(foreign, after(head)::next)).isEmpty();
+            assertThat(witness.digestAt(ChainHead.EMPTY, after(ChainHead.EMPTY)::next))
+                    .isEmpty();
+            assertThat(witness.digestAt(head, after(head)::next)).isEqualTo(OptionalLong.of(digest));
+        }
+    }
+
+    @Test
+    void anIndexThatAnEarlierReleaseAddedToHasNoDigest() throws IOException {
+        Path copy = changed(
+                (key, _) -> Arrays.equals(key, ContentDigest.key()), _ -> ContentDigest.encode(ChainHead.EMPTY, 0));
+        try (var index = EventIndex.open(copy, OPTIONS, () -> ALL)) {
+            index.add(after(head).next());
+            assertThat(index.view().end().digest()).isEmpty();
+        }
+    }
+
+    private Iterator<Batch> after(ChainHead earlier) {
+        return history.batches.stream()
+                .filter(batch -> earlier.isBefore(batch.head()))
+                .iterator();
+    }
+
+    private void refused(BiPredicate<byte[], byte[]> which, Change change)
+            throws IOException {
+        Path copy = changed(which, change);
+        assertThatThrownBy(() -> check(copy)).as("copy %d", copies).isInstanceOf(DamagedIndexException.class);
+    }
+
+    /** A copy in which RocksDB itself has replaced or deleted the first entry of a kind. */
+    private Path changed(BiPredicate<byte[], byte[]> which, Change change)
+            throws IOException {
+        Path copy = copy();
+        try (var store = new RocksStore(copy, OPTIONS)) {
+            store.call(rocks -> {
+                try (var entries = rocks.newIterator()) {
+                    entries.seekToFirst();
+                    while (entries.isValid() && !which.test(entries.key(), entries.value())) entries.next();
+                    assertThat(entries.isValid()).as("the index has such an entry").isTrue();
+                    if (change.apply(entries.value()) instanceof byte[] value) rocks.put(entries.key(), value);
+                    else rocks.delete(entries.key());
+                }
+                rocks.compactRange();
+                return true;
+            });
+        }
+        return copy;
+    }
+
+    private Path copy() throws IOException {
+        Path copy = dir.resolve("copy" + ++copies);
+        try (var source = EventIndex.openWithoutFlushing(dir.resolve("source"), OPTIONS, () -> ALL, ChainHead.EMPTY)) {
+            assertThat(source.checkpointTo(copy)).isEqualTo(head);
+        }
+        return copy;
+    }
+
+    private void check(Path copy) {
+        ContentCheck.require(copy, OPTIONS, head, digest, () -> {});
+    }
+
+    private EventIndex open(String name) {
+        return EventIndex.open(dir.resolve(name), OPTIONS, () -> ALL);
+    }
+
+    private static byte[] withLastBitFlipped(byte[] value) {
+        byte[] changed = value.clone();
+        changed[changed.length - 1] ^= 1;
+        return changed;
+    }
+}

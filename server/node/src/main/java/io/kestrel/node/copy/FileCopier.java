@@ -1,0 +1,87 @@
+package io.kestrel.node.copy;
+
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Fills a folder with a source's files. It goes on where an earlier copy stopped, even one from another source, for as far
+ * as the files are the same. The caller verifies them.
+ */
+final class FileCopier {
+    private static final int CHUNK_BYTES = 512 << 10;
+    /** Enough to fill a link, and little enough that a commit which shares the link does not queue for long. */
+    private static final int CHUNKS_IN_FLIGHT = 4;
+    /** Written back in steps, so that a sync of the log never queues behind a whole file. */
+    private static final int BYTES_PER_SYNC = 8 << 20;
+
+    private final FileSource source;
+    private final Path folder;
+    private final CopyProgress progress;
+
+    FileCopier(FileSource source, Path folder, CopyProgress progress) {
+        this.source = source;
+        this.folder = folder;
+        this.progress = progress;
+    }
+
+    /** Makes the folder, and deletes all in it but these files and their beginnings. Returns how many bytes are missing. */
+    long prepareFor(List<ListedFile> files) throws IOException {
+        Disk.createDirectory(folder);
+        Set<Path> kept = new HashSet<>();
+        long missing = 0;
+        for (ListedFile file : files) {
+            Path found = folder.resolve(isWhole(file) ? file.name() : file.partName());
+            long held = Files.isRegularFile(found) ? Files.size(found) : 0;
+            if (held <= file.bytes()) kept.add(found);
+            missing += held <= file.bytes() ? file.bytes() - held : file.bytes();
+        }
+        try (Stream<Path> present = Files.list(folder)) {
+            for (Path path : present.filter(path -> !kept.contains(path)).toList()) Disk.deleteTree(path);
+        }
+        return missing;
+    }
+
+    /** Returns once the file's bytes are on the disk. Its name is, after the folder's next sync. */
+    void copy(ListedFile file) throws IOException {
+        if (isWhole(file)) return;
+        Path part = folder.resolve(file.partName());
+        try (var channel = Disk.openForWriting(part)) {
+            Deque<CompletableFuture<byte[]>> coming = new ArrayDeque<>();
+            long written = channel.size();
+            for (long asked = written, synced = written; written < file.bytes(); ) {
+                for (; coming.size() < CHUNKS_IN_FLIGHT && asked < file.bytes(); asked += CHUNK_BYTES)
+                    coming.add(source.read(file.name(), asked, chunkAt(asked, file)));
+                byte[] chunk = progress.await(coming.remove());
+                if (chunk.length != chunkAt(written, file))
+                    throw new CopyFailedException(file.name() + " is not as long as it was listed");
+                Disk.write(channel, written, chunk);
+                written += chunk.length;
+                progress.onCopied(chunk.length);
+                if (written - synced < BYTES_PER_SYNC) continue;
+                channel.force(false);
+                synced = written;
+            }
+            channel.force(false);
+        }
+        Files.move(part, folder.resolve(file.name()), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private boolean isWhole(ListedFile file) throws IOException {
+        Path path = folder.resolve(file.name());
+        return Files.isRegularFile(path) && ListedFile.of(path).equals(file);
+    }
+
+    private static int chunkAt(long offset, ListedFile file) {
+        return (int) Math.min(CHUNK_BYTES, file.bytes() - offset);
+    }
+}
