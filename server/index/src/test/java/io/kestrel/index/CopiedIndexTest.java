@@ -1,5 +1,6 @@
 package io.kestrel.index;
 
+import org.junit.jupiter.api.TestInstance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,12 +32,13 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One index is copied. Another, of the same log but flushed differently, says what the copy must hold. */
 @SuppressWarnings("NullAway.Init")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class CopiedIndexTest {
     private static final IndexOptions OPTIONS = IndexOptions.TINY.withThreads(2);
     private static final long ALL = Long.MAX_VALUE;
@@ -46,8 +48,7 @@ class CopiedIndexTest {
         byte @Nullable [] apply(byte[] value);
     }
 
-    @TempDir
-    Path dir;
+    private Path dir;
 
     private final History history = new History(ChainHead.EMPTY);
     /** With more types than there are codes. */
@@ -57,8 +58,9 @@ class CopiedIndexTest {
     private long digest;
     private int copies;
 
-    @BeforeEach
-    void indexOneLogTwice() {
+    @BeforeAll
+void indexOneLogTwice(@TempDir Path folder) {
+dir = folder;
         try (var source = open("source");
                 var witness = EventIndex.open(dir.resolve("witness"), IndexOptions.SMALL, () -> ALL)) {
             for (int i = 0; i < 1200; i++) traffic.commitTo(history);
