@@ -60,7 +60,7 @@ public final class ContentCheck {
         List<String> damaged = IndexScrubber.damagedFilesIn(folder);
         if (!damaged.isEmpty()) throw new DamagedIndexException(damaged.getFirst());
         onProgress.run();
-try (var store = new RocksStore(folder, options)) {
+        try (var store = new RocksStore(folder, options)) {
             var files = new IndexFiles(store, options.withMemoryBytes(1 << 16), 0);
             IndexCheckpoint checkpoint = files.checkpoint();
             if (checkpoint == null || !checkpoint.head().equals(head))

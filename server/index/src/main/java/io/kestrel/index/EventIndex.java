@@ -1,23 +1,18 @@
 package io.kestrel.index;
 
-import io.kestrel.index.memtable.BatchDigest;
-import io.kestrel.log.batch.ControlRecord;
-import java.util.function.Supplier;
-import io.kestrel.log.io.Disk;
-import java.io.IOException;
-import java.util.OptionalLong;
-import io.kestrel.index.encoding.ContentDigest;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.flush.Flusher;
 import io.kestrel.index.flush.MemtableWriter;
+import io.kestrel.index.memtable.BatchDigest;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.memtable.RecentKeyFilter;
@@ -29,12 +24,17 @@ import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +64,10 @@ public final class EventIndex implements AutoCloseable {
         RecentKeyFilter horizon = stored == null
                 ? RecentKeyFilter.NO_FILES
                 : files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
-        OptionalLong digest = stored == null ? OptionalLong.of(0) : database.get(ContentDigest.key(), value -> ContentDigest.decode(value, stored.head()));
- var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
+        OptionalLong digest = stored == null
+                ? OptionalLong.of(0)
+                : database.get(ContentDigest.key(), value -> ContentDigest.decode(value, stored.head()));
+        var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
         this.memory = new MemtableList(options, flushed, typeCodes, horizon, database::requireSound);
         this.flusher = new Flusher(
                 database,

@@ -1,6 +1,5 @@
 package io.kestrel.index;
 
-import org.junit.jupiter.api.TestInstance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,10 +29,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
-
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One index is copied. Another, of the same log but flushed differently, says what the copy must hold. */
@@ -59,8 +58,8 @@ class CopiedIndexTest {
     private int copies;
 
     @BeforeAll
-void indexOneLogTwice(@TempDir Path folder) {
-dir = folder;
+    void indexOneLogTwice(@TempDir Path folder) {
+        dir = folder;
         try (var source = open("source");
                 var witness = EventIndex.open(dir.resolve("witness"), IndexOptions.SMALL, () -> ALL)) {
             for (int i = 0; i < 1200; i++) traffic.commitTo(history);
@@ -84,7 +83,9 @@ dir = folder;
         EventIndex.replace(dir.resolve("receiver"), copy);
         try (var receiver = open("receiver");
                 var witness = open("witness")) {
-            history.batches.stream().filter(batch -> head.isBefore(batch.head())).forEach(receiver::add);
+            history.batches.stream()
+                    .filter(batch -> head.isBefore(batch.head()))
+                    .forEach(receiver::add);
             for (int i = 0; i < 300; i++) traffic.interrogate(receiver.view(), history);
             assertThat(receiver.view().end().digest())
                     .isPresent()
@@ -109,19 +110,25 @@ dir = folder;
         refused((key, _) -> Arrays.equals(key, IndexCheckpoint.key()), CopiedIndexTest::withLastBitFlipped);
         refused((key, _) -> Arrays.equals(key, ContentDigest.key()), CopiedIndexTest::withLastBitFlipped);
         // The one posting that would sell a seat twice.
-        refused((key, value) -> key[0] == Name.TAG && PostingBlock.decode(value, false).size() > 1, value -> {
-            PostingBlock whole = PostingBlock.decode(value, false);
-            return whole.cutAfter(whole.newest() - 1).encode(new Varints.Writer());
-        });
+        refused(
+                (key, value) ->
+                        key[0] == Name.TAG && PostingBlock.decode(value, false).size() > 1,
+                value -> {
+                    PostingBlock whole = PostingBlock.decode(value, false);
+                    return whole.cutAfter(whole.newest() - 1).encode(new Varints.Writer());
+                });
         // Every posting is there, but a count would be off by one.
-        refused((key, value) -> key[0] == Name.TAG && PostingBlock.decode(value, false).after() > 0, value -> {
-            var in = new Varints.Reader(value);
-            var before = new Varints.Writer();
-            for (int i = 0; i < 4; i++) before.add(in.next());
-            byte[] changed = value.clone();
-            changed[before.take().length] ^= 1;
-            return changed;
-        });
+        refused(
+                (key, value) ->
+                        key[0] == Name.TAG && PostingBlock.decode(value, false).after() > 0,
+                value -> {
+                    var in = new Varints.Reader(value);
+                    var before = new Varints.Writer();
+                    for (int i = 0; i < 4; i++) before.add(in.next());
+                    byte[] changed = value.clone();
+                    changed[before.take().length] ^= 1;
+                    return changed;
+                });
     }
 
     @Test
@@ -166,22 +173,22 @@ dir = folder;
                 .iterator();
     }
 
-    private void refused(BiPredicate<byte[], byte[]> which, Change change)
-            throws IOException {
+    private void refused(BiPredicate<byte[], byte[]> which, Change change) throws IOException {
         Path copy = changed(which, change);
         assertThatThrownBy(() -> check(copy)).as("copy %d", copies).isInstanceOf(DamagedIndexException.class);
     }
 
     /** A copy in which RocksDB itself has replaced or deleted the first entry of a kind. */
-    private Path changed(BiPredicate<byte[], byte[]> which, Change change)
-            throws IOException {
+    private Path changed(BiPredicate<byte[], byte[]> which, Change change) throws IOException {
         Path copy = copy();
         try (var store = new RocksStore(copy, OPTIONS)) {
             store.call(rocks -> {
                 try (var entries = rocks.newIterator()) {
                     entries.seekToFirst();
                     while (entries.isValid() && !which.test(entries.key(), entries.value())) entries.next();
-                    assertThat(entries.isValid()).as("the index has such an entry").isTrue();
+                    assertThat(entries.isValid())
+                            .as("the index has such an entry")
+                            .isTrue();
                     if (change.apply(entries.value()) instanceof byte[] value) rocks.put(entries.key(), value);
                     else rocks.delete(entries.key());
                 }

@@ -72,14 +72,15 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
     }
 
     private final class Store implements IndexStore {
-        
 
         private volatile @Nullable DamagedIndexException damage;
 
         @Override
- public void checkpointTo(Path target) { throw new UnsupportedOperationException("the simulation copies no index"); }
+        public void checkpointTo(Path target) {
+            throw new UnsupportedOperationException("the simulation copies no index");
+        }
 
-@Override
+        @Override
         public Path folder() {
             return Path.of("simulated");
         }

@@ -1,7 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.node.copy.IndexCopy;
-import io.kestrel.node.copy.FileService;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -12,6 +10,8 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.copy.FileService;
+import io.kestrel.node.copy.IndexCopy;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.heal.Resync;
@@ -120,8 +120,8 @@ final class NodeRuntime implements AutoCloseable {
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
         if (!follows) own(new FileService(config.folder(), state, network, config.onFatal()));
-IndexCopy indexCopy = own(new IndexCopy(config, state, consensus, network, readIndex, incidents));
-CallCounters traffic = new CallCounters();
+        IndexCopy indexCopy = own(new IndexCopy(config, state, consensus, network, readIndex, incidents));
+        CallCounters traffic = new CallCounters();
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(
                 appends,
@@ -137,7 +137,8 @@ CallCounters traffic = new CallCounters();
                         appends,
                         subscriptions,
                         traffic,
-                        CatchUpGauge.of(state, readIndex), indexCopy,
+                        CatchUpGauge.of(state, readIndex),
+                        indexCopy,
                         clockSkew),
                 traffic,
                 memory);
@@ -146,7 +147,7 @@ CallCounters traffic = new CallCounters();
         indexer.start();
         consensus.start(new Applier(state, appends, tree, clockSkew, restart));
         healing.watch(consensus, indexer);
-indexCopy.start();
+        indexCopy.start();
     }
 
     NodeStore store() {

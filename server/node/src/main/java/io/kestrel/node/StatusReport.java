@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.node.copy.IndexCopy;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.index.api.IndexView;
@@ -9,6 +8,7 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.copy.IndexCopy;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
@@ -30,7 +30,8 @@ record StatusReport(
         Appends appends,
         Subscriptions subscriptions,
         CallCounters traffic,
-        CatchUpGauge catchUp, IndexCopy indexCopy,
+        CatchUpGauge catchUp,
+        IndexCopy indexCopy,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
@@ -68,7 +69,7 @@ record StatusReport(
         return progress == null ? waitingFor : waitingFor + ' ' + progress.describe();
     }
 
-private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
+    private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
         details.put(
                 "warnings",

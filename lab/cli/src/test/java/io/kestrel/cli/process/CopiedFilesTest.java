@@ -57,7 +57,9 @@ class CopiedFilesTest extends RealProcessTest {
         cluster.node(resumed.group(1)).restart();
         await("the copy to break off", () -> receiver.output().contains("Stopped copying the index"));
         assertThat(receiver.isReady()).isFalse();
-        await("another try", () -> INDEX_COPY.matcher(receiver.output()).results().count() > 1);
+        await(
+                "another try",
+                () -> INDEX_COPY.matcher(receiver.output()).results().count() > 1);
         slow.mend();
 
         receiver.awaitReady();
@@ -82,11 +84,15 @@ class CopiedFilesTest extends RealProcessTest {
         }
         source.start();
         cluster.awaitReady();
-        assertThat(count(source, Query.tagged(seat))).as("what the damaged index says").isZero();
+        assertThat(count(source, Query.tagged(seat)))
+                .as("what the damaged index says")
+                .isZero();
 
         FaultyNetwork.Trouble slow = emptyBehindASlowLink(receiver);
         assertThat(awaitCopy(receiver).group(1)).as("a follower is asked first").isEqualTo(source.id());
-        await("another source", () -> INDEX_COPY.matcher(receiver.output()).results().count() > 1);
+        await(
+                "another source",
+                () -> INDEX_COPY.matcher(receiver.output()).results().count() > 1);
         slow.mend();
 
         receiver.awaitReady();
@@ -101,7 +107,9 @@ class CopiedFilesTest extends RealProcessTest {
         LocalNode receiver = cluster.followers().getFirst();
         Buyers buyers = startBuyers();
         FaultyNetwork.Trouble slow = emptyBehindASlowLink(receiver);
-        receiver.await("counting again", status -> "catching_up".equals(status.details().get("standing")));
+        receiver.await(
+                "counting again",
+                status -> "catching_up".equals(status.details().get("standing")));
         await("a part of the index", () -> bytesIn(receiver, "index.incoming") > 0);
 
         cluster.node(awaitCopy(receiver).group(1)).kill();
@@ -123,7 +131,9 @@ class CopiedFilesTest extends RealProcessTest {
         replica.start();
         replica.awaitReady();
 
-        File largest = filesIn(replica, "index").max(Comparator.comparingLong(File::length)).orElseThrow();
+        File largest = filesIn(replica, "index")
+                .max(Comparator.comparingLong(File::length))
+                .orElseThrow();
         try (var table = new RandomAccessFile(largest, "rw")) {
             table.seek(table.length() / 2);
             table.writeLong(0x1234_5678_9ABC_DEF0L);
@@ -178,18 +188,24 @@ class CopiedFilesTest extends RealProcessTest {
     /** The tags of some old and new events must each find what they find on a voter that indexed the log itself. */
     private void assertAnswersLikeTheLog(LocalNode node, Buyers buyers) {
         buyers.close();
-        LocalNode other = cluster.allBut(node).stream().filter(LocalNode::isAlive).findFirst().orElseThrow();
+        LocalNode other = cluster.allBut(node).stream()
+                .filter(LocalNode::isAlive)
+                .findFirst()
+                .orElseThrow();
         long head = count(other, Query.ALL);
         for (long after : List.of(0L, head / 2, head - 20)) {
             List<StoredEvent> page = pageAfter(other, after);
             assertThat(pageAfter(node, after)).isEqualTo(page);
-            for (String tag : page.stream().flatMap(stored -> stored.event().tags().stream()).toList())
+            for (String tag : page.stream()
+                    .flatMap(stored -> stored.event().tags().stream())
+                    .toList())
                 assertThat(count(node, Query.tagged(tag))).isPositive().isEqualTo(count(other, Query.tagged(tag)));
         }
     }
 
     private List<StoredEvent> pageAfter(LocalNode node, long position) {
-        return at(node).read(Selection.events(Query.ALL).after(Position.of(position)).limit(20), Consistency.FRESH)
+        return at(node).read(
+                        Selection.events(Query.ALL).after(Position.of(position)).limit(20), Consistency.FRESH)
                 .first()
                 .events();
     }
@@ -208,6 +224,7 @@ class CopiedFilesTest extends RealProcessTest {
     }
 
     private static Stream<File> filesIn(LocalNode node, String folder) {
-        return Stream.ofNullable(node.dataDir().resolve(folder).toFile().listFiles()).flatMap(Stream::of);
+        return Stream.ofNullable(node.dataDir().resolve(folder).toFile().listFiles())
+                .flatMap(Stream::of);
     }
 }

@@ -1,8 +1,8 @@
 package io.kestrel.index.api;
 
-import java.util.OptionalLong;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
+import java.util.OptionalLong;
 
 /**
  * Where an index ends, and what its log's control records have added up to there.

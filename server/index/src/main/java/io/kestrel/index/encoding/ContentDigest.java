@@ -1,9 +1,9 @@
 package io.kestrel.index.encoding;
 
-import io.kestrel.model.RuleSet;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlCodec;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.RuleSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

@@ -49,7 +49,10 @@ final class PostingFiles {
             file.put(IndexCheckpoint.key(), frozen.checkpoint().encode());
             if (frozen.newRules() instanceof RuleSet rules)
                 file.put(ControlValues.rulesKey(), ControlValues.encode(rules));
-if (frozen.digest().isPresent()) file.put(ContentDigest.key(), ContentDigest.encode(frozen.head(), frozen.digest().getAsLong()));
+            if (frozen.digest().isPresent())
+                file.put(
+                        ContentDigest.key(),
+                        ContentDigest.encode(frozen.head(), frozen.digest().getAsLong()));
         }
     }
 

@@ -1,9 +1,9 @@
 package io.kestrel.index.memtable;
 
-import java.util.OptionalLong;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 public record ImmutableMemtable(
         Memtable memtable,
         IndexCheckpoint checkpoint,
-        @Nullable RuleSet newRules, OptionalLong digest) {
+        @Nullable RuleSet newRules,
+        OptionalLong digest) {
     public ChainHead head() {
         return checkpoint.head();
     }

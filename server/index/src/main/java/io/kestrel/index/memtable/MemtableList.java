@@ -1,12 +1,11 @@
 package io.kestrel.index.memtable;
 
-import java.util.OptionalLong;
-import io.kestrel.index.encoding.ContentDigest;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -36,7 +36,7 @@ public final class MemtableList {
     private final TypeCodes typeCodes;
     private final Runnable requireSound;
     private final BatchDigest batchDigest;
-private final NameGroup scratch = new NameGroup();
+    private final NameGroup scratch = new NameGroup();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
@@ -66,7 +66,7 @@ private final NameGroup scratch = new NameGroup();
             Runnable requireSound) {
         this.options = options;
         this.typeCodes = typeCodes;
-this.batchDigest = new BatchDigest(typeCodes);
+        this.batchDigest = new BatchDigest(typeCodes);
         this.requireSound = requireSound;
         this.end = flushed;
         this.activeAfter = flushed.chain();
@@ -127,28 +127,32 @@ this.batchDigest = new BatchDigest(typeCodes);
     private IndexHead addControlRecords(Batch batch) {
         long closedKeys = end.closedKeys();
         RuleSet rules = end.rules();
-boolean changesRules = false;
+        boolean changesRules = false;
         for (ControlRecord record : batch.controlRecords()) {
             if (record instanceof ControlRecord.KeyClosed closedKey) {
                 active.addClosedKey(Name.key(closedKey.key()), closedKey.answer());
                 closedKeys++;
             } else {
                 rules = record.applyTo(rules);
-changesRules = true;
+                changesRules = true;
                 activeChangesRules = true;
             }
         }
         long added = batchDigest.finish(batch);
         if (changesRules) added += ContentDigest.ofRules(rules) - ContentDigest.ofRules(end.rules());
         OptionalLong before = end.digest();
-        return new IndexHead(batch.head(), closedKeys, rules, before.isEmpty() ? before : OptionalLong.of(before.getAsLong() + added));
+        return new IndexHead(
+                batch.head(),
+                closedKeys,
+                rules,
+                before.isEmpty() ? before : OptionalLong.of(before.getAsLong() + added));
     }
 
     /** Returns the group, emptied. */
     private NameGroup addNames(NameGroup names) {
         latestTypeCode = names.addTo(active, typeCodes, latestTypeCode);
         batchDigest.add(names);
-names.clear();
+        names.clear();
         return names;
     }
 

@@ -1,7 +1,7 @@
 package io.kestrel.index.memtable;
 
-import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ArrayGrowth;
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Hashing;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
@@ -80,7 +80,7 @@ final class NameGroup {
     private void staged(int length, long position) {
         hashes[size] = Hashing.of(bytes, bounds[size], length);
         digests[size] = ContentDigest.ofBytes(bytes, bounds[size], length);
-positions[size] = position;
+        positions[size] = position;
         bounds[size + 1] = bounds[size] + length;
         size++;
     }

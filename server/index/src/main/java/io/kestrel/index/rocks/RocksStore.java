@@ -1,7 +1,5 @@
 package io.kestrel.index.rocks;
 
-import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.Checkpoint;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
@@ -16,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -215,7 +215,9 @@ public final class RocksStore implements IndexStore {
 
     /** They cut the keys into ranges of which none is much larger than a file of each sorted run. */
     public List<byte[]> firstKeysOfFiles() {
-        return call(RocksDB::getLiveFilesMetaData).stream().map(LiveFileMetaData::smallestKey).toList();
+        return call(RocksDB::getLiveFilesMetaData).stream()
+                .map(LiveFileMetaData::smallestKey)
+                .toList();
     }
 
     @Override

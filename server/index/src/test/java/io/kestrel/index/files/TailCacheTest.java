@@ -1,6 +1,5 @@
 package io.kestrel.index.files;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.EventIndex;
@@ -20,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +33,9 @@ class TailCacheTest {
                 FAN, PostingBlock.EMPTY.shortened(memtableWithFanAt(0, 7).run(0, 10), 2), 10, false);
         var flushed = new ImmutableMemtable(
                 memtableWithFanAt(10, 15),
-                new IndexCheckpoint(new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1, 0), null, OptionalLong.empty());
+                new IndexCheckpoint(new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1, 0),
+                null,
+                OptionalLong.empty());
 
         tailCache.update(flushed, new TermBloomFilter(64, 10), true, new FlushRateLimiter(1, () -> 1));
         tailCache.offer(tail);

@@ -37,7 +37,9 @@ record CopyPeer(Member member, PeerNetwork network) {
 
     /** Fails unless its files reach that position. */
     CompletableFuture<Listing> listIndex(long leastPosition) {
-        return call(PeerServices.INDEX_FILES, new Encoder().number(leastPosition).toBytes())
+        return call(
+                        PeerServices.INDEX_FILES,
+                        new Encoder().number(leastPosition).toBytes())
                 .thenApply(Listing::decode);
     }
 

@@ -101,7 +101,8 @@ public final class IndexCopy implements AutoCloseable, CopyProgress {
         long worthCopying = worthCopyingFrom(state.indexer().reached());
         if (clusterHead() < worthCopying) return LOOK_NANOS;
         for (CopyPeer voter : voters) {
-            if (!stopping && !rejected.contains(voter.id()) && tryToCopy(voter, voters, worthCopying)) return LOOK_NANOS;
+            if (!stopping && !rejected.contains(voter.id()) && tryToCopy(voter, voters, worthCopying))
+                return LOOK_NANOS;
         }
         return RETRY_NANOS;
     }

@@ -136,7 +136,7 @@ public final class Healing implements AutoCloseable {
         details.put("rebuiltSidecars", log.repair().rebuiltOffsetIndexes());
         details.put("suffixesSetAside", incidents.suffixesSetAside.get());
         details.put("indexesCopied", incidents.indexesCopied.get());
-details.put("scrubPasses", incidents.scrubPasses.get());
+        details.put("scrubPasses", incidents.scrubPasses.get());
         details.put("scrubbedBytes", incidents.scrubbedBytes.get());
         details.put("reports", incidents.reports());
         return details;

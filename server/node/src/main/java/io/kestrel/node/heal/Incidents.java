@@ -15,7 +15,7 @@ public final class Incidents {
     final AtomicLong repairedEntries = new AtomicLong();
     final AtomicLong suffixesSetAside = new AtomicLong();
     final AtomicLong indexesCopied = new AtomicLong();
-final AtomicLong scrubPasses = new AtomicLong();
+    final AtomicLong scrubPasses = new AtomicLong();
     final AtomicLong scrubbedBytes = new AtomicLong();
     private final Deque<String> reports = new ArrayDeque<>();
 
@@ -23,9 +23,11 @@ final AtomicLong scrubPasses = new AtomicLong();
         suffixesSetAside.incrementAndGet();
     }
 
-    public void indexCopied() { indexesCopied.incrementAndGet(); }
+    public void indexCopied() {
+        indexesCopied.incrementAndGet();
+    }
 
-/** A report that is among the recent ones is not made again, since most come from loops that retry. */
+    /** A report that is among the recent ones is not made again, since most come from loops that retry. */
     public synchronized void report(String text) {
         if (reports.contains(text)) return;
         LOG.warn("{}", text);

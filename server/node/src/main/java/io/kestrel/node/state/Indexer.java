@@ -1,6 +1,5 @@
 package io.kestrel.node.state;
 
-import java.util.concurrent.CompletableFuture;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
@@ -13,6 +12,7 @@ import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +38,7 @@ public final class Indexer implements AutoCloseable {
 
     private record Replacement(Path copy, ChainHead head, CompletableFuture<Boolean> done) {}
 
-private final Path folder;
+    private final Path folder;
     private final IndexOptions options;
     private final ChainHead origin;
     private final AppliedLog applied;
@@ -51,10 +51,10 @@ private final Path folder;
             Thread.ofPlatform().name("kestrel-indexer-reader").daemon().factory());
     private final AtomicReference<@Nullable String> rebuildReason = new AtomicReference<>();
     private final AtomicReference<@Nullable Replacement> replacement = new AtomicReference<>();
-private final AtomicLong rebuilds = new AtomicLong();
+    private final AtomicLong rebuilds = new AtomicLong();
     private volatile @Nullable EventIndex index;
     private volatile boolean held;
-private volatile boolean awaitsCopy;
+    private volatile boolean awaitsCopy;
     private boolean awaitsRoom;
 
     /** Null until the index has been found to end on a batch of this log. */
@@ -137,7 +137,7 @@ private volatile boolean awaitsCopy;
         try {
             if (rebuildReason.get() instanceof String reason) discard(reason);
             if (replacement.getAndSet(null) instanceof Replacement next) replace(next);
-return held || awaitsCopy ? Loop.UNTIL_SIGNALLED : follow(open());
+            return held || awaitsCopy ? Loop.UNTIL_SIGNALLED : follow(open());
         } catch (DamagedIndexException damage) {
             rebuild(String.valueOf(damage.getMessage()));
             return AWAIT_REPAIR_NANOS;
@@ -190,7 +190,7 @@ return held || awaitsCopy ? Loop.UNTIL_SIGNALLED : follow(open());
     private void discard(String reason) {
         LOG.warn("Rebuilding the index from the log, because {}. This node serves nothing until that is done.", reason);
         closeIndex();
-EventIndex.setAside(folder);
+        EventIndex.setAside(folder);
         rebuilds.incrementAndGet();
         rebuildReason.set(null);
     }

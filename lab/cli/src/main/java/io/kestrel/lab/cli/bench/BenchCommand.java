@@ -187,7 +187,11 @@ public final class BenchCommand {
     int catchup(
             @Mixin BenchRunner runner,
             @Mixin CatchUpOptions absence,
-@Option(names = "--empty", description = "It returns with an empty disk, and is compared with a plain copy of the files.") boolean empty,
+            @Option(
+                            names = "--empty",
+                            description =
+                                    "It returns with an empty disk, and is compared with a plain copy of the files.")
+                    boolean empty,
             @Option(
                             names = "--returning",
                             paramLabel = "HOST:PORT",
@@ -198,8 +202,9 @@ public final class BenchCommand {
                     @Nullable
                     Instant at) {
         if ((returning == null) != (at == null)) throw CommandFailure.invalid("--returning and --at go together.");
-        if (empty && returning != null) throw CommandFailure.invalid("--empty needs a cluster of its own, whose files it can copy.");
-var elsewhere = returning == null || at == null ? null : new CatchUpScenario.Elsewhere(returning, at);
+        if (empty && returning != null)
+            throw CommandFailure.invalid("--empty needs a cluster of its own, whose files it can copy.");
+        var elsewhere = returning == null || at == null ? null : new CatchUpScenario.Elsewhere(returning, at);
         return runner.run(new CatchUpScenario(absence.behind(), empty, elsewhere));
     }
 

@@ -44,14 +44,14 @@ public final class CatchUpScenario implements Scenario {
 
     private static final double MOST_SLOWDOWN = 2;
     private static final double LONGEST_GAP_MS = 250;
-private static final double LEAST_SHARE_OF_PLAIN_COPY = 0.7;
+    private static final double LEAST_SHARE_OF_PLAIN_COPY = 0.7;
 
     private final OptionalLong behind;
-private final boolean empty;
+    private final boolean empty;
     private final @Nullable Elsewhere elsewhere;
 
     public CatchUpScenario(OptionalLong behind, boolean empty, @Nullable Elsewhere elsewhere) {
-this.empty = empty;
+        this.empty = empty;
         this.elsewhere = elsewhere;
         this.behind = behind;
     }
@@ -103,7 +103,7 @@ this.empty = empty;
             Past.give(cluster, cluster.allBut(away), plan, dataBytes, missed, run::say);
             PageCache.writeBack(cluster.dir());
             PlainCopy plain = empty ? PlainCopy.of(cluster.nodes().getFirst().dataDir(), cluster.dir()) : null;
-if (!cluster.allBut(away).stream().allMatch(node -> PageCache.evict(node.dataDir()))) {
+            if (!cluster.allBut(away).stream().allMatch(node -> PageCache.evict(node.dataDir()))) {
                 run.report().note("The page cache could not be emptied, so the missed events were read from memory.");
             }
             startWithout(cluster, away);
@@ -113,8 +113,9 @@ if (!cluster.allBut(away).stream().allMatch(node -> PageCache.evict(node.dataDir
                 Runnable requireAlive = () -> {
                     if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
                 };
-                double seconds = measure(run, bed, sale, new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive), absence);
-if (plain != null) compare(run.report(), plain, PlainCopy.bytesIn(away.dataDir()) / seconds);
+                double seconds = measure(
+                        run, bed, sale, new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive), absence);
+                if (plain != null) compare(run.report(), plain, PlainCopy.bytesIn(away.dataDir()) / seconds);
             }
         }
     }
@@ -127,7 +128,7 @@ if (plain != null) compare(run.report(), plain, PlainCopy.bytesIn(away.dataDir()
                 .target(Target.atLeast("share of a plain copy's speed", share, LEAST_SHARE_OF_PLAIN_COPY));
     }
 
-/** A start needs every voter, unless someone vouches for the disks of those that are there. */
+    /** A start needs every voter, unless someone vouches for the disks of those that are there. */
     private static void startWithout(LocalCluster cluster, LocalNode away) {
         cluster.allBut(away).forEach(LocalNode::start);
         for (LocalNode node : cluster.allBut(away)) {
@@ -145,7 +146,7 @@ if (plain != null) compare(run.report(), plain, PlainCopy.bytesIn(away.dataDir()
     }
 
     /** Returns how many seconds it took to catch up. */
-private static double measure(Run run, TestBed bed, OnSale sale, Absentee away, Absence absence) {
+    private static double measure(Run run, TestBed bed, OnSale sale, Absentee away, Absence absence) {
         Report report = run.report();
         Duration patience = absence.patience();
         var reached = new AtomicLong();
@@ -203,7 +204,7 @@ private static double measure(Run run, TestBed bed, OnSale sale, Absentee away, 
                 .target(Target.atMost("longest gap (ms)", during.longestGapMs(), LONGEST_GAP_MS))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
         Figures.noteFailures(report, sale.meter());
-return during.seconds();
+        return during.seconds();
     }
 
     /** It is ready, and has indexed all that had been acknowledged a moment ago. */

@@ -1,12 +1,11 @@
 package io.kestrel.lab.bench.scale;
 
-import io.kestrel.log.batch.EntryFormat;
-import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.Voters;
@@ -19,6 +18,7 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
@@ -114,8 +114,9 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
         var history = new UUID(plan.seed(), cluster.hashCode());
         files.saveIdentity(new Identity(cluster, node, Identity.Stage.FOUNDER, history, founders, false));
         files.saveVote(new Vote(TERM, node));
-// As founders do. Otherwise limits would be refused until every voter, the absent one too, had shown its release.
-FormatFile.inspect(folder, EntryFormat.NEWEST).raiseTo(EntryFormat.NEWEST);
+        // As founders do. Otherwise limits would be refused until every voter, the absent one too, had shown its
+        // release.
+        FormatFile.inspect(folder, EntryFormat.NEWEST).raiseTo(EntryFormat.NEWEST);
         try (SegmentLog log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults())) {
             files.saveCheckpoint(
                     new Checkpoint(log.lastIndex(), TERM, Voters.of(founders.keySet()), Map.of(), Map.of()));

@@ -24,7 +24,8 @@ record PlainCopy(double bytesPerSecond) {
     /** Of the log and the index. The node may be running, and a file that it deletes meanwhile counts as empty. */
     static long bytesIn(Path dataFolder) {
         return Stream.of("log", "index")
-                .flatMap(part -> Stream.ofNullable(dataFolder.resolve(part).toFile().listFiles()))
+                .flatMap(part ->
+                        Stream.ofNullable(dataFolder.resolve(part).toFile().listFiles()))
                 .flatMap(Stream::of)
                 .mapToLong(File::length)
                 .sum();
