@@ -124,3 +124,9 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - One token could take all the connections that the limit on open files allows. `ConnectionLimitTest`
 - On starved cores a connection with a backlog committed almost nothing: each of its turns in the pool went to a refusal. `FairPoolTest.aBacklogOfOverdueWorkCostsItsClientNoTurnsAndBegunWorkGoesFirst`
 - `bench overload --unary` failed its audit when the leader died between an answer and its status: the driver took both the answer and the error, and sent the append again. No test.
+- A laggard whose log still named two voters said that it held every commit, so a peer could give up a damaged tail that had committed, with no mark. `LaggardTest.aLaggardDoesNotClaimToHoldEveryCommit`
+- A write that ended after its node had begun to stop could be acknowledged, though the seal was closed and lacked it. `SealerTest.nothingCanBePromisedOnceItIsClosed`
+- The seal of a history that was given up stayed, and would have blessed a snapshot from before. `SealerTest.aStartInANewHistoryRemovesTheSealOfTheOld`
+- Status said that a seal was kept after another program had removed it. `SealerTest.itSaysSoWhenSomethingElseHasRemovedIt`
+- A node whose seal had expired said for ever that an election was due. `SealTest.aSealExpiresWhenItsNodeRunsOnAnotherMachine`
+- Status advised `vouch --all` beside a disk that its seal proved old, for which vouching is refused. `RejoinTest.aForgetfulNodeAndAStaleOneElectNobody`

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import java.util.stream.Stream;
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -17,10 +18,9 @@ import org.jspecify.annotations.Nullable;
  * it finds out by counting the votes again as they would be afterwards.
  *
  * @param statuses of the voters that answer, this one included
- * @param standings what each one's word is worth to this node
  */
 record ClusterWait(
-        Map<String, PeerStatus> statuses, Function<PeerStatus, Standing> standings, Voters voters, Quorum quorum) {
+        Map<String, PeerStatus> statuses, Voters voters, Quorum quorum) {
     private static final String LAST_RESORT =
             "To go on with what is left, and accept any loss, see docs/membership.md and `kestrel member vouch --accept-loss`.";
 
@@ -31,7 +31,7 @@ record ClusterWait(
                 return "it gets no heartbeats from the leader: %s follows %s, but this node does not hear from it."
                         .formatted(peer.id(), peer.leader());
         }
-        if (couldElect(standings)) return "an election is due. No action is needed.";
+        if (couldElect(this::worthOf)) return "an election is due. No action is needed.";
 
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> lost = those(voter -> standingOf(voter) == Standing.LOST_DATA);
@@ -46,16 +46,18 @@ record ClusterWait(
                 : "%s, which cannot be reached or cannot write.".formatted(names(away));
         if (2 * away.size() >= size) return "it needs a majority of the voters. It is waiting for " + missing;
 
-        // A seal that has expired is no mere doubt: that node has run on another disk since.
-        if (couldElect(
-                status -> status.standing() == Standing.UNCONFIRMED ? Standing.VOUCHED : standings.apply(status))) {
+        // What a seal proves is no mere doubt, and an operator's word does not remove it.
+        List<String> old = those(voter -> statuses.get(voter) instanceof PeerStatus status && runsOnOldDisk(status));
+        List<String> doubted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED && !old.contains(voter));
+        if (couldElect(status -> doubted.contains(status.id()) ? Standing.VOUCHED : worthOf(status))) {
             return ("%s %s restarted with no valid seal, as after a reboot, and an old copy of a disk would look the same. "
                             + "If a missing machine is gone for good, and each node has the very disk that it last ran on, run "
                             + "`kestrel member vouch --all --connect %s`.")
-                    .formatted(missing, names(those(voter -> standingOf(voter) == Standing.UNCONFIRMED)), address);
+                    .formatted(missing, names(doubted), address);
         }
+        List<String> causes = Stream.concat(lost.stream().map(voter -> voter + " lost data"), old.stream().map(voter -> voter + " runs on an old disk")).toList();
         return "%s The voters that run may lack acknowledged events%s. No safe command ends this wait. %s"
-                .formatted(missing, lost.isEmpty() ? "" : ", since " + names(lost) + " lost data", LAST_RESORT);
+                .formatted(missing, causes.isEmpty() ? "" : ", since " + String.join(" and ", causes), LAST_RESORT);
     }
 
     /** For a cluster that has a leader, but has not committed {@code next} for a while. Null unless that is for want of copies. */
@@ -87,7 +89,20 @@ record ClusterWait(
 
     private @Nullable Standing standingOf(String voter) {
         PeerStatus status = statuses.get(voter);
-        return status == null || status.health() == Health.STALLED ? null : standings.apply(status);
+        return status == null || status.health() == Health.STALLED ? null : worthOf(status);
+    }
+
+    private Standing worthOf(PeerStatus status) {
+        return hasExpiredSeal(status) ? Standing.UNCONFIRMED : status.standing();
+    }
+
+    /** The node itself cannot know: that is in entries which its old disk lacks. */
+    private boolean hasExpiredSeal(PeerStatus status) {
+        return statuses.values().stream().anyMatch(peer -> peer.profile().seals().showsExpired(status.id(), status.incarnation()));
+    }
+
+    private boolean runsOnOldDisk(PeerStatus status) {
+        return hasExpiredSeal(status) || (status.standing() == Standing.UNCONFIRMED && status.profile().seals().ownDiskIsOld());
     }
 
     private List<String> those(Predicate<String> test) {

@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.Environment;
 import io.kestrel.consensus.core.Heartbeat;
@@ -181,8 +182,9 @@ final class CoreDriver {
 
     private PeerStatus.Profile profile() {
         Identity identity = folder.identity();
+        var seals = new SealEvidence(context.sealer().forgotten() != null, context.self().rejoin().unsealedStarts());
         return new PeerStatus.Profile(
-                folder.history(), identity == null ? Map.of() : identity.founders(), startedMillis, context.quorum());
+                folder.history(), identity == null ? Map.of() : identity.founders(), startedMillis, context.quorum(), seals);
     }
 
     private void publish() {

@@ -54,7 +54,6 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         statuses.put(context.id(), ticker.driver().status());
         return new ClusterWait(
                 statuses,
-                status -> context.self().rejoin().judge(status.id(), status.incarnation()),
                 voters,
                 context.quorum());
     }

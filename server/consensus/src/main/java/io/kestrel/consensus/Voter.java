@@ -261,10 +261,13 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     @Override
     public boolean holdsEveryCommit() {
         Voters voters = voters();
+        Standing standing = context.self().standing();
+        // A laggard's log may still name the voters of long ago.
         return isVoter()
                 && !voters.isChanging()
                 && voters.current().size() == 2
-                && context.self().standing() != Standing.LOST_DATA;
+                && standing != Standing.LOST_DATA
+ && standing != Standing.CATCHING_UP;
     }
 
     @Override

@@ -159,6 +159,27 @@ class LaggardTest {
         }
     }
 
+    /** Its log says that it is one of two voters, as it once was. A peer would give up a damaged tail on its word. */
+    @Test
+    void aLaggardDoesNotClaimToHoldEveryCommit() {
+        try (var cluster = TestCluster.founded(directory, 2)) {
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            Runnable rollBack = cluster.copyDisk(laggard);
+            laggard.start();
+            cluster.awaitAllConfirmed();
+            TestNode third = cluster.newNode().start();
+            Eventually.result(cluster.leader().consensus().addVoter(third.id, third.address));
+            Eventually.result(third.consensus().transferLeadership(third.id));
+            cluster.commit(BACKLOG);
+
+            rollBack.run();
+            cluster.wires.dropLargePacketsTo(laggard.address);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+
+            assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
+        }
+    }
+
     private static void wipeAndStarve(TestCluster cluster, TestNode node) {
         node.wipe();
         cluster.wires.dropLargePacketsTo(node.address);

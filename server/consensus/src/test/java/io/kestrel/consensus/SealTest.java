@@ -148,6 +148,7 @@ class SealTest {
 
             assertNoneIsElected(cluster, List.of(moved, stale));
             assertThat(stale.waitingFor()).contains("No safe command");
+            assertThat(moved.waitingFor()).contains("No safe command", moved.id + " runs on an old disk");
             leader.start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "sold");

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
@@ -31,7 +32,7 @@ public record PeerStatus(
      * @param startedMillis when its process began, by its own clock. It only breaks ties, and all voters see the same number.
      * @param quorum as its settings have it
      */
-    public record Profile(@Nullable UUID history, Map<String, String> founders, long startedMillis, Quorum quorum) {}
+    public record Profile(@Nullable UUID history, Map<String, String> founders, long startedMillis, Quorum quorum, SealEvidence seals) {}
 
     /** Of a node that has no history yet, or cannot read its log. */
     public static PeerStatus withoutLog(String id, Incarnation incarnation, Profile profile, Health health) {
@@ -59,6 +60,7 @@ public record PeerStatus(
         Encoder out = incarnation.writeTo(new Encoder().text(id));
         out.optionalUuid(profile.history).textMap(profile.founders);
         out.number(profile.startedMillis).number(profile.quorum.rollbackTolerance());
+        profile.seals.writeTo(out);
         out.number(term).number(lastEntry.index()).number(lastEntry.term());
         return voters.writeTo(out).text(leader).flag(wantsLeader).choice(health).toBytes();
     }
@@ -72,7 +74,8 @@ public record PeerStatus(
                         in.optionalUuid(),
                         in.textMap(),
                         in.number(),
-                        new Quorum(Math.clamp(in.number(), 0, Integer.MAX_VALUE))),
+                        new Quorum(Math.clamp(in.number(), 0, Integer.MAX_VALUE)),
+ SealEvidence.readFrom(in)),
                 in.number(),
                 new LogPoint(in.number(), in.number()),
                 Voters.readFrom(in),

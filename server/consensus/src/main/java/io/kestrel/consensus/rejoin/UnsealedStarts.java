@@ -18,9 +18,12 @@ final class UnsealedStarts {
 
     /** The standing that a process claims, unless that rests on an expired seal. */
     Standing judge(String node, Incarnation process) {
-        boolean expired = process.standing() == Standing.SEALED
+        return showExpired(latest, node, process) ? Standing.UNCONFIRMED : process.standing();
+    }
+
+    static boolean showExpired(Map<String, LogPoint> latest, String node, Incarnation process) {
+        return process.standing() == Standing.SEALED
                 && latest.getOrDefault(node, LogPoint.START).isAfter(process.sealedAt());
-        return expired ? Standing.UNCONFIRMED : process.standing();
     }
 
     Map<String, LogPoint> toMap() {

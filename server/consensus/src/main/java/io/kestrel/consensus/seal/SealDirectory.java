@@ -46,6 +46,13 @@ public record SealDirectory(Path path) {
         return path.resolve(node + "-" + history + SUFFIX);
     }
 
+    /** Each would bless a snapshot of the folder from before it left that history. */
+    void removeSealsOfOtherHistories(Path dataFolder, Path own, String node) {
+        sealsOf(dataFolder).stream()
+                .filter(file -> !file.equals(own) && file.getFileName().toString().startsWith(node + "-"))
+                .forEach(SealDirectory::remove);
+    }
+
     /** Makes it if need be. Returns why it cannot be relied on, or null if it can. */
     @Nullable
     String prepare() {

@@ -3,6 +3,8 @@ package io.kestrel.consensus.seal;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -33,7 +35,9 @@ public final class Sealer implements AutoCloseable {
     private LogPoint lastEntry = LogPoint.START;
     private LogPoint inherited = LogPoint.START;
     private boolean confirmed;
+    private boolean closed;
     private @Nullable FileChannel channel;
+    private volatile @Nullable Path kept;
     private volatile String state = "none yet";
     private volatile @Nullable String forgotten;
 
@@ -49,6 +53,7 @@ public final class Sealer implements AutoCloseable {
      * old disk must leave nothing that would bless it at the next start.
      */
     public synchronized @Nullable LogPoint start(Identity identity, Vote storedVote, SegmentLog log) {
+        requireOpen();
         vote = storedVote;
         lastEntry = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
         Path own = directory.fileOf(identity.history(), identity.node());
@@ -59,6 +64,7 @@ public final class Sealer implements AutoCloseable {
             return null;
         }
         file = own;
+        directory.removeSealsOfOtherHistories(dataFolder, own, identity.node());
         Seal found = SealDirectory.read(own);
         forgotten = found == null ? null : forgottenSince(found, log);
         String doubt = found == null ? null : forgotten != null ? forgotten : doubtAbout(found, identity);
@@ -74,12 +80,14 @@ public final class Sealer implements AutoCloseable {
 
     /** Comes after the vote is synced, and before it leaves. */
     public synchronized void onVoteStored(Vote stored) {
+        requireOpen();
         vote = stored;
         write();
     }
 
     /** Comes after an append is synced and before it is acknowledged, but before a truncation. */
     public synchronized void onLogEndsAt(LogPoint last) {
+        requireOpen();
         lastEntry = last;
         write();
     }
@@ -97,13 +105,25 @@ public final class Sealer implements AutoCloseable {
 
     /** For an operator: whether a restart of this process would count at once. */
     public String state() {
-        return state;
+        return kept instanceof Path own && Files.notExists(own)
+                ? "removed from " + directory.path() + " by another program, so the next start counts as a reboot"
+                : state;
     }
 
-    /** The seal stays. Nothing may be promised after this. */
+    /** The seal stays. A vote or an append that ends after this fails, so that it is never acknowledged. */
     @Override
     public synchronized void close() {
+        closed = true;
+        letGo();
+    }
+
+    private void requireOpen() {
+        if (closed) throw new UncheckedIOException("the seal is closed", new ClosedChannelException());
+    }
+
+    private void letGo() {
         file = null;
+        kept = null;
         closeChannel();
     }
 
@@ -139,6 +159,7 @@ public final class Sealer implements AutoCloseable {
             channel = FileChannel.open(draft, CREATE_NEW, WRITE);
             writeTo(channel);
             Files.move(draft, own, StandardCopyOption.ATOMIC_MOVE);
+            kept = own;
             state = "kept in " + directory.path();
         } catch (IOException e) {
             giveUp(e.toString());
@@ -164,7 +185,7 @@ public final class Sealer implements AutoCloseable {
 
     private void giveUp(String problem) {
         if (file != null) SealDirectory.remove(file);
-        close();
+        letGo();
         state = "cannot be kept in " + directory.path() + ": " + problem;
         LOG.warn("The seal {}. Every restart will count as a reboot. Name a folder in memory with --seal-dir.", state);
     }

@@ -2,6 +2,7 @@ package io.kestrel.consensus.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -19,7 +20,7 @@ class MessagesTest {
     private static final Incarnation PROCESS =
             new Incarnation(7, Standing.SEALED, new LogPoint(1, 2), new LogPoint(3, 4));
     private static final PeerStatus.Profile PROFILE =
-            new PeerStatus.Profile(new UUID(1, 2), Map.of("n1", "a:1"), 6, new Quorum(1));
+            new PeerStatus.Profile(new UUID(1, 2), Map.of("n1", "a:1"), 6, new Quorum(1), new SealEvidence(true, Map.of("n2", new LogPoint(8, 2))));
 
     @Test
     void eachIsReadAsItWasWritten() {

@@ -2,6 +2,7 @@ package io.kestrel.consensus.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
@@ -20,7 +21,7 @@ class PreVoteTest {
     private static final Voters THREE = Voters.of(List.of("n1", "n2", "n3"));
 
     private static PeerStatus doubter(String id, long startedMillis, long lastIndex, Health health, Voters voters) {
-        var profile = new PeerStatus.Profile(null, Map.of(), startedMillis, Quorum.LARGEST_MINORITY);
+        var profile = new PeerStatus.Profile(null, Map.of(), startedMillis, Quorum.LARGEST_MINORITY, SealEvidence.NONE);
         return new PeerStatus(
                 id,
                 new Incarnation(1, Standing.CONFIRMED),

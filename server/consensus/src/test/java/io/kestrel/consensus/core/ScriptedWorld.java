@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Incarnation;
@@ -250,7 +251,7 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
 
     @Override
     public PeerStatus.Profile profile() {
-        return new PeerStatus.Profile(null, Map.of(), 0, Quorum.LARGEST_MINORITY);
+        return new PeerStatus.Profile(null, Map.of(), 0, Quorum.LARGEST_MINORITY, SealEvidence.NONE);
     }
 
     @Override

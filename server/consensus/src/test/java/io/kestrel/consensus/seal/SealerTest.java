@@ -1,7 +1,9 @@
 package io.kestrel.consensus.seal;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.UncheckedIOException;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -73,6 +75,36 @@ class SealerTest {
         sealer.onVoteStored(new Vote(0, "", new LogPoint(5, 1)));
 
         assertThat(restart(Vote.NONE)).isNull();
+    }
+
+    /** A write that the disk held up can end after its node has begun to stop, and would still be acknowledged. */
+    @Test
+    void nothingCanBePromisedOnceItIsClosed() {
+        sealer.close();
+
+        assertThatThrownBy(() -> append(2)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> sealer.onVoteStored(new Vote(2, "n2"))).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> sealer.start(identity, Vote.NONE, log)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    /** Otherwise a snapshot from before an accepted loss would count at once, in the history that was given up. */
+    @Test
+    void aStartInANewHistoryRemovesTheSealOfTheOld() {
+        sealer.close();
+        sealer = new Sealer(SealDirectory.usual(), folder);
+        sealer.start(
+                new Identity("test", "n1", Identity.Stage.FOUNDER, UUID.randomUUID(), Map.of(), false), Vote.NONE, log);
+
+        assertThat(restart(Vote.NONE)).isNull();
+    }
+
+    @Test
+    void itSaysSoWhenSomethingElseHasRemovedIt() {
+        assertThat(sealer.state()).startsWith("kept");
+
+        SealDirectory.usual().removeSealsOf(folder);
+
+        assertThat(sealer.state()).startsWith("removed");
     }
 
     private @Nullable LogPoint restart(Vote onDisk) {

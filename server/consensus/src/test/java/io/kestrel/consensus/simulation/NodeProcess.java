@@ -1,5 +1,6 @@
 package io.kestrel.consensus.simulation;
 
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.CoreHost;
 import io.kestrel.consensus.core.CoreTransport;
@@ -47,7 +48,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
         this.cluster = cluster;
         committedBeforeStart = cluster.checker.committedCount();
         profile =
-                new PeerStatus.Profile(null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum);
+                new PeerStatus.Profile(null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum, SealEvidence.NONE);
         Standing standing = machine.disk.lostData() ? Standing.LOST_DATA : Standing.UNCONFIRMED;
         rejoin = new Rejoin<>(machine.id, new Incarnation(cluster.time.nextSerial(), standing), cluster.quorum);
         raft = new StandInRaft(this, cluster);
