@@ -1,6 +1,5 @@
 package io.kestrel.consensus;
 
-import java.util.stream.Stream;
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statuses of the voters that answer, this one included
  */
-record ClusterWait(
-        Map<String, PeerStatus> statuses, Voters voters, Quorum quorum) {
+record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quorum) {
     private static final String LAST_RESORT =
             "To go on with what is left, and accept any loss, see docs/membership.md and `kestrel member vouch --accept-loss`.";
 
@@ -55,7 +54,10 @@ record ClusterWait(
                             + "`kestrel member vouch --all --connect %s`.")
                     .formatted(missing, names(doubted), address);
         }
-        List<String> causes = Stream.concat(lost.stream().map(voter -> voter + " lost data"), old.stream().map(voter -> voter + " runs on an old disk")).toList();
+        List<String> causes = Stream.concat(
+                        lost.stream().map(voter -> voter + " lost data"),
+                        old.stream().map(voter -> voter + " runs on an old disk"))
+                .toList();
         return "%s The voters that run may lack acknowledged events%s. No safe command ends this wait. %s"
                 .formatted(missing, causes.isEmpty() ? "" : ", since " + String.join(" and ", causes), LAST_RESORT);
     }
@@ -98,11 +100,14 @@ record ClusterWait(
 
     /** The node itself cannot know: that is in entries which its old disk lacks. */
     private boolean hasExpiredSeal(PeerStatus status) {
-        return statuses.values().stream().anyMatch(peer -> peer.profile().seals().showsExpired(status.id(), status.incarnation()));
+        return statuses.values().stream()
+                .anyMatch(peer -> peer.profile().seals().showsExpired(status.id(), status.incarnation()));
     }
 
     private boolean runsOnOldDisk(PeerStatus status) {
-        return hasExpiredSeal(status) || (status.standing() == Standing.UNCONFIRMED && status.profile().seals().ownDiskIsOld());
+        return hasExpiredSeal(status)
+                || (status.standing() == Standing.UNCONFIRMED
+                        && status.profile().seals().ownDiskIsOld());
     }
 
     private List<String> those(Predicate<String> test) {

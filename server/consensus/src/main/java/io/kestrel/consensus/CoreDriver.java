@@ -1,6 +1,5 @@
 package io.kestrel.consensus;
 
-import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.Environment;
 import io.kestrel.consensus.core.Heartbeat;
@@ -13,6 +12,7 @@ import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.wire.MalformedException;
 import java.util.List;
 import java.util.Map;
@@ -182,9 +182,14 @@ final class CoreDriver {
 
     private PeerStatus.Profile profile() {
         Identity identity = folder.identity();
-        var seals = new SealEvidence(context.sealer().forgotten() != null, context.self().rejoin().unsealedStarts());
+        var seals = new SealEvidence(
+                context.sealer().forgotten() != null, context.self().rejoin().unsealedStarts());
         return new PeerStatus.Profile(
-                folder.history(), identity == null ? Map.of() : identity.founders(), startedMillis, context.quorum(), seals);
+                folder.history(),
+                identity == null ? Map.of() : identity.founders(),
+                startedMillis,
+                context.quorum(),
+                seals);
     }
 
     private void publish() {

@@ -52,10 +52,7 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
     private ClusterWait clusterWait(Voters voters) {
         Map<String, PeerStatus> statuses = new TreeMap<>(ticker.driver().peers());
         statuses.put(context.id(), ticker.driver().status());
-        return new ClusterWait(
-                statuses,
-                voters,
-                context.quorum());
+        return new ClusterWait(statuses, voters, context.quorum());
     }
 
     /** Blocks until the node stops, and logs each reason that is there at two looks in a row, and each new warning. */

@@ -267,7 +267,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 && !voters.isChanging()
                 && voters.current().size() == 2
                 && standing != Standing.LOST_DATA
- && standing != Standing.CATCHING_UP;
+                && standing != Standing.CATCHING_UP;
     }
 
     @Override

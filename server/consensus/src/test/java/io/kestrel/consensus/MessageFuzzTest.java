@@ -6,7 +6,6 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ByteString;
-import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.HeartbeatResponse;
@@ -16,6 +15,7 @@ import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.MalformedException;
@@ -35,7 +35,12 @@ class MessageFuzzTest {
     private static final PeerStatus PEER_STATUS = new PeerStatus(
             "n9",
             INCARNATION,
-            new PeerStatus.Profile(new UUID(1, 2), Map.of("n1", "a:1"), 6, new Quorum(1), new SealEvidence(true, Map.of("n2", new LogPoint(8, 2)))),
+            new PeerStatus.Profile(
+                    new UUID(1, 2),
+                    Map.of("n1", "a:1"),
+                    6,
+                    new Quorum(1),
+                    new SealEvidence(true, Map.of("n2", new LogPoint(8, 2)))),
             3,
             new LogPoint(4, 2),
             new Voters(List.of("n1"), List.of("n2")),

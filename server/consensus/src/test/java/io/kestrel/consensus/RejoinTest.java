@@ -45,7 +45,9 @@ class RejoinTest {
                     () -> assertThat(List.of(forgetful, stale)).noneMatch(TestNode::leads));
             assertThat(forgetful.consensus().confirmed()).isFalse();
 
-            String wayOut = wiped || keepsSeals ? "No safe command" : "`kestrel member vouch --all --connect " + stale.id + ":grpc`";
+            String wayOut = wiped || keepsSeals
+                    ? "No safe command"
+                    : "`kestrel member vouch --all --connect " + stale.id + ":grpc`";
             cluster.await("it to name the way out", () -> stale.waitingFor().contains(wayOut));
             if (wiped || keepsSeals) {
                 assertThatThrownBy(() -> Eventually.result(forgetful.consensus().vouch(false)))

@@ -1,9 +1,9 @@
 package io.kestrel.consensus.core;
 
-import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
@@ -32,7 +32,12 @@ public record PeerStatus(
      * @param startedMillis when its process began, by its own clock. It only breaks ties, and all voters see the same number.
      * @param quorum as its settings have it
      */
-    public record Profile(@Nullable UUID history, Map<String, String> founders, long startedMillis, Quorum quorum, SealEvidence seals) {}
+    public record Profile(
+            @Nullable UUID history,
+            Map<String, String> founders,
+            long startedMillis,
+            Quorum quorum,
+            SealEvidence seals) {}
 
     /** Of a node that has no history yet, or cannot read its log. */
     public static PeerStatus withoutLog(String id, Incarnation incarnation, Profile profile, Health health) {
@@ -75,7 +80,7 @@ public record PeerStatus(
                         in.textMap(),
                         in.number(),
                         new Quorum(Math.clamp(in.number(), 0, Integer.MAX_VALUE)),
- SealEvidence.readFrom(in)),
+                        SealEvidence.readFrom(in)),
                 in.number(),
                 new LogPoint(in.number(), in.number()),
                 Voters.readFrom(in),

@@ -49,7 +49,8 @@ public record SealDirectory(Path path) {
     /** Each would bless a snapshot of the folder from before it left that history. */
     void removeSealsOfOtherHistories(Path dataFolder, Path own, String node) {
         sealsOf(dataFolder).stream()
-                .filter(file -> !file.equals(own) && file.getFileName().toString().startsWith(node + "-"))
+                .filter(file ->
+                        !file.equals(own) && file.getFileName().toString().startsWith(node + "-"))
                 .forEach(SealDirectory::remove);
     }
 

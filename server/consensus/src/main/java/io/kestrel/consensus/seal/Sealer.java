@@ -3,14 +3,14 @@ package io.kestrel.consensus.seal;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.UncheckedIOException;
-import java.nio.channels.ClosedChannelException;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;

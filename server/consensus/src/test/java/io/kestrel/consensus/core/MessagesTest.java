@@ -2,11 +2,11 @@ package io.kestrel.consensus.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.Arrays;
@@ -19,8 +19,12 @@ import org.junit.jupiter.api.Test;
 class MessagesTest {
     private static final Incarnation PROCESS =
             new Incarnation(7, Standing.SEALED, new LogPoint(1, 2), new LogPoint(3, 4));
-    private static final PeerStatus.Profile PROFILE =
-            new PeerStatus.Profile(new UUID(1, 2), Map.of("n1", "a:1"), 6, new Quorum(1), new SealEvidence(true, Map.of("n2", new LogPoint(8, 2))));
+    private static final PeerStatus.Profile PROFILE = new PeerStatus.Profile(
+            new UUID(1, 2),
+            Map.of("n1", "a:1"),
+            6,
+            new Quorum(1),
+            new SealEvidence(true, Map.of("n2", new LogPoint(8, 2))));
 
     @Test
     void eachIsReadAsItWasWritten() {

@@ -2,11 +2,11 @@ package io.kestrel.consensus.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.kestrel.consensus.seal;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.UncheckedIOException;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

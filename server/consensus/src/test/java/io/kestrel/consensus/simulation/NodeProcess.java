@@ -1,6 +1,5 @@
 package io.kestrel.consensus.simulation;
 
-import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.CoreHost;
 import io.kestrel.consensus.core.CoreTransport;
@@ -13,6 +12,7 @@ import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,8 +47,8 @@ final class NodeProcess implements CoreHost, CoreTransport {
         this.machine = machine;
         this.cluster = cluster;
         committedBeforeStart = cluster.checker.committedCount();
-        profile =
-                new PeerStatus.Profile(null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum, SealEvidence.NONE);
+        profile = new PeerStatus.Profile(
+                null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum, SealEvidence.NONE);
         Standing standing = machine.disk.lostData() ? Standing.LOST_DATA : Standing.UNCONFIRMED;
         rejoin = new Rejoin<>(machine.id, new Incarnation(cluster.time.nextSerial(), standing), cluster.quorum);
         raft = new StandInRaft(this, cluster);

@@ -106,7 +106,8 @@ final class LogRepairer {
                         .filter(other -> other.fingerprint() != null && !other.confirms(request.anchor()))
                         .toList();
         // Both must say that they are the only two, since either may have an old idea of who votes.
-        boolean keptElsewhere = roll.includesSelf() && roll.size() == 2 && without.stream().anyMatch(ChainReport::holdsEveryCommit);
+        boolean keptElsewhere =
+                roll.includesSelf() && roll.size() == 2 && without.stream().anyMatch(ChainReport::holdsEveryCommit);
         if (!keptElsewhere && without.size() <= roll.size() / 2) return;
         incidents.report(
                 "Entry %d is damaged, and what follows it here is on too few voters to have been committed. The log is set aside from there and fetched again."
