@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded set of files open for reading. The one opened longest ago is closed to make room, even under a reader,
@@ -19,7 +20,10 @@ public final class OpenFiles implements Closeable {
     private final int capacity;
     private final Map<Key, FileChannel> open = new ConcurrentHashMap<>();
     private final LinkedHashSet<Key> oldestFirst = new LinkedHashSet<>();
-    private boolean closed;
+    /** Counts the calls of {@link #forget}. */
+    private volatile long forgotten;
+
+    private volatile boolean closed;
 
     OpenFiles(Path directory, int capacity) {
         this.directory = directory;
@@ -36,6 +40,7 @@ public final class OpenFiles implements Closeable {
 
     /** Call after a segment's files may have been removed or replaced. */
     public synchronized void forget(Segment segment) throws IOException {
+        forgotten = forgotten + 1;
         close(new Key(segment, false));
         close(new Key(segment, true));
     }
@@ -51,18 +56,38 @@ public final class OpenFiles implements Closeable {
         return channel != null && channel.isOpen() ? channel : open(key);
     }
 
-    private synchronized FileChannel open(Key key) throws IOException {
-        if (closed) throw new IOException("the log is closed");
-        FileChannel channel = open.get(key);
-        if (channel != null && channel.isOpen()) return channel;
-        channel = FileChannel.open(
-                key.offsetIndex()
-                        ? key.segment().offsetIndex(directory)
-                        : key.segment().file(directory));
+    /** Opening may wait for the disk, so it holds no lock. */
+    private FileChannel open(Key key) throws IOException {
+        Path file = key.offsetIndex() ? key.segment().offsetIndex(directory) : key.segment().file(directory);
+        while (true) {
+            if (closed) throw new IOException("the log is closed");
+            long forgottenBefore = forgotten;
+            FileChannel fresh = FileChannel.open(file);
+            FileChannel kept;
+            FileChannel surplus;
+            synchronized (this) {
+                kept = open.get(key);
+                if (kept != null && kept.isOpen()) {
+                    surplus = fresh;
+                } else if (closed || forgotten != forgottenBefore) {
+                    // The file may have been replaced since it was opened.
+                    kept = null;
+                    surplus = fresh;
+                } else {
+                    kept = fresh;
+                    surplus = add(key, fresh);
+                }
+            }
+            if (surplus != null) surplus.close();
+            if (kept != null) return kept;
+        }
+    }
+
+    /** Returns the file that has to make room, if one has. */
+    private @Nullable FileChannel add(Key key, FileChannel channel) {
         open.put(key, channel);
         oldestFirst.addLast(key);
-        if (oldestFirst.size() > capacity) close(oldestFirst.getFirst());
-        return channel;
+        return oldestFirst.size() > capacity ? open.remove(oldestFirst.removeFirst()) : null;
     }
 
     private void close(Key key) throws IOException {
