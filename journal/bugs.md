@@ -130,3 +130,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Status said that a seal was kept after another program had removed it. `SealerTest.itSaysSoWhenSomethingElseHasRemovedIt`
 - A node whose seal had expired said for ever that an election was due. `SealTest.aSealExpiresWhenItsNodeRunsOnAnotherMachine`
 - Status advised `vouch --all` beside a disk that its seal proved old, for which vouching is refused. `RejoinTest.aForgetfulNodeAndAStaleOneElectNobody`
+- Once the filter of all tags had given up, a tag that was never seen went to the files for every question. `LongLogTest`

@@ -228,7 +228,17 @@ public final class EventIndex implements AutoCloseable {
      * @throws DamagedIndexException if one is wrong
      */
     public void verify(LongConsumer throttle) {
-        database.verify(throttle);
+        for (long file : verifyFileList()) throttle.accept(verifyFile(file));
+    }
+
+    /** The first step of {@link #verify}: checks the list of files, and returns their numbers, oldest first. */
+    public List<Long> verifyFileList() {
+        return database.verifyFileList();
+    }
+
+    /** A further step of {@link #verify}. Returns the bytes read, which are none if the file has been compacted away. */
+    public long verifyFile(long number) {
+        return database.verifyFile(number);
     }
 
     /**

@@ -18,7 +18,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -133,8 +132,14 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
         public void limitCompaction(long bytesPerSecond) {}
 
         @Override
-        public void verify(LongConsumer throttle) {
+        public List<Long> verifyFileList() {
             requireSound();
+            return List.of();
+        }
+
+        @Override
+        public long verifyFile(long number) {
+            return 0;
         }
 
         @Override

@@ -39,6 +39,13 @@ final class SizeOptions {
     Integer indexCacheMib;
 
     @Option(
+            names = "--tag-filter-mib",
+            paramLabel = "MIB",
+            description = "The most of the index's heap that goes to a filter of all tags. 0 for none.")
+    @Nullable
+    Integer tagFilterMib;
+
+    @Option(
             names = "--worker-threads",
             paramLabel = "N",
             description =
@@ -81,6 +88,9 @@ final class SizeOptions {
         if (indexCacheMib != null)
             size = size.withIndex(
                     size.index().withCacheBytes((long) atLeast(1, "--index-cache-mib", indexCacheMib) << 20));
+        if (tagFilterMib != null)
+            size = size.withIndex(
+                    size.index().withMostTagFilterBytes((long) atLeast(0, "--tag-filter-mib", tagFilterMib) << 20));
         if (workerThreads != null) size = size.withWorkerThreads(atLeast(1, "--worker-threads", workerThreads));
         if (batchesInFlight != null)
             size = size.withBatching(

@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param compactionBytesPerSecond the cap on compaction's writes while the node is busy; up to 32 times that while it is
  *     quiet, or compaction is behind
  * @param blockPostings the size of the blocks that a long posting list is cut into
+ * @param mostFileBytes the size of the files that compaction writes, if the cache is large enough for that
+ * @param mostTagFilterBytes the cap on the filter of all tags, which is of use only while it has a byte for each
  */
 public record IndexOptions(
         long memoryBytes,
@@ -19,19 +21,21 @@ public record IndexOptions(
         Duration flushAge,
         int threads,
         long compactionBytesPerSecond,
-        int blockPostings) {
+        int blockPostings,
+        long mostFileBytes,
+        long mostTagFilterBytes) {
     private static final long MIB = 1 << 20;
 
     /** For a node that takes hundreds of thousands of events a second. */
     public static final IndexOptions DEFAULT =
-            new IndexOptions(384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256);
+            new IndexOptions(384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256, 128 * MIB, 128 * MIB);
 
     /** For a node that must fit in 200 MiB. */
     public static final IndexOptions SMALL =
-            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256);
+            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256, 128 * MIB, 128 * MIB);
 
     /** For tests: a few hundred events fill the memory and reach the files. */
-    public static final IndexOptions TINY = new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8);
+    public static final IndexOptions TINY = new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8, 128 * MIB, 128 * MIB);
 
     public IndexOptions {
         if (memoryBytes < 1
@@ -39,33 +43,46 @@ public record IndexOptions(
                 || !flushAge.isPositive()
                 || threads < 1
                 || compactionBytesPerSecond < 1
-                || blockPostings < 1) {
+                || blockPostings < 1 || mostFileBytes < 1 || mostTagFilterBytes < 0) {
             throw new IllegalArgumentException("every index option must be positive");
         }
     }
 
     public IndexOptions withMemoryBytes(long bytes) {
-        return new IndexOptions(bytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings);
+        return new IndexOptions(bytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
     }
 
     public IndexOptions withCacheBytes(long bytes) {
-        return new IndexOptions(memoryBytes, bytes, flushAge, threads, compactionBytesPerSecond, blockPostings);
+        return new IndexOptions(memoryBytes, bytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
     }
 
     public IndexOptions withFlushAge(Duration age) {
-        return new IndexOptions(memoryBytes, cacheBytes, age, threads, compactionBytesPerSecond, blockPostings);
+        return new IndexOptions(memoryBytes, cacheBytes, age, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
     }
 
     public IndexOptions withThreads(int count) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, count, compactionBytesPerSecond, blockPostings);
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, count, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
     }
 
     public IndexOptions withCompactionBytesPerSecond(long rate) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings);
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings, mostFileBytes, mostTagFilterBytes);
     }
 
     public IndexOptions withBlockPostings(int count) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, count);
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, count, mostFileBytes, mostTagFilterBytes);
+    }
+
+    public IndexOptions withMostFileBytes(long bytes) {
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, bytes, mostTagFilterBytes);
+    }
+
+    public IndexOptions withMostTagFilterBytes(long bytes) {
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, bytes);
+    }
+
+    /** A merge keeps the filters and block indexes of the file that it is writing in memory. */
+    public long fileBytes() {
+        return Math.min(Math.max(2 * cacheBytes, 8 * MIB), mostFileBytes);
     }
 
     /** How many keys from the future a {@code RecentKeyFilter} lists. */
@@ -79,7 +96,7 @@ public record IndexOptions(
     }
 
     public long termBloomFilterBytes() {
-        return Math.min(memoryBytes / 8, 128 * MIB);
+        return Math.min(memoryBytes / 8, mostTagFilterBytes);
     }
 
     /** How much is flushed at once. The cap bounds what a restart replays, however much memory there is. */

@@ -46,11 +46,16 @@ public final class TailCache {
         return new Tail(term, summary, Math.max(flushedThrough, summary.newest()), true);
     }
 
-    /** Takes a summary from a tail that has just been read, unless a flush that the tail lacks may have passed it by. */
+    /**
+     * Takes a summary from a tail that has just been read, unless a flush that the tail lacks may have passed it by. A term that
+     * the files lack gets an empty one, which flushes then extend. So where the filter of all tags has given up, a new tag
+     * still costs only one look-up.
+     */
     void offer(Tail tail) {
         long through = tail.completeThrough();
         PostingBlock block = tail.block().cutAfter(through);
-        if (through != updatingThrough || block.size() == 0) return;
+        boolean isAbsent = tail.block().newest() == 0;
+        if (through != updatingThrough || (block.size() == 0 && !isAbsent)) return;
         byte[] summary = block.shortened(PostingBlock.EMPTY, POSTINGS).encode(new Varints.Writer());
         if (!used) used = true;
         buckets.update(tail.term(), old -> through == updatingThrough ? summary : old);

@@ -50,6 +50,7 @@ public final class Flusher {
     private final MemtableList memory;
     private final MemtableWriter writer;
     private final TailCompactor tailCompactor;
+    private final FilterWarmer warmer;
     private final CompactionRateLimiter pace;
     private final long fullMemtableBytes;
     private final int horizonKeys;
@@ -80,6 +81,7 @@ public final class Flusher {
         this.memory = memory;
         this.writer = writer;
         this.tailCompactor = new TailCompactor(database, files, options, origin.position());
+        this.warmer = new FilterWarmer(database);
         this.pace = new CompactionRateLimiter(options.compactionBytesPerSecond(), System.nanoTime());
         this.fullMemtableBytes = options.memtableBytes() / 2;
         this.horizonKeys = options.horizonKeys();
@@ -95,8 +97,10 @@ public final class Flusher {
         var random = new SplittableRandom();
         while (!stopping && database.damage() == null) {
             database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
-            if (memory.nextToFlush(files.termBloomFilter.isLoading() ? LOADING_WAIT : IDLE_WAIT) == null) {
+            boolean loading = files.termBloomFilter.isLoading() || warmer.hasWork();
+            if (memory.nextToFlush(loading ? LOADING_WAIT : IDLE_WAIT) == null) {
                 loadTermBloomFilter(TERMS_PER_LOAD);
+                warmer.workFor(LOADING_WAIT);
                 sweepIfDue();
                 continue;
             }
@@ -138,14 +142,15 @@ public final class Flusher {
             memory.flushed(horizon);
             if (frozen.memtable().usedBytes() >= fullMemtableBytes) pace.onFullMemtable(System.nanoTime());
             ingestInDoubt = false;
+            warmer.follow(frozen.memtable().keys);
             return true;
         });
     }
 
     private FlushRateLimiter paceFor(Memtable memtable) {
-        // This thread does these between flushes, so it cannot spend that time on rests.
-        boolean hasOtherWork = files.termBloomFilter.isLoading()
-                || tailCompactor.isDue(memory.layers().flushedThrough());
+        // This thread loads the filter between flushes, so it cannot spend that time on rests. A sweep may last for many
+        // hours, and gets only the time that paced flushes leave.
+        boolean hasOtherWork = files.termBloomFilter.isLoading();
         return new FlushRateLimiter(
                 2L * memtable.terms.size() + memtable.keys.size(),
                 () -> hasOtherWork || stopping || settling || memory.memtablesToFlush() > 1 ? 1 : memory.activeFull());

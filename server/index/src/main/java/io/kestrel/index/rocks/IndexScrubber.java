@@ -7,8 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
-import org.rocksdb.LiveFileMetaData;
+import java.util.Locale;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -20,11 +19,31 @@ public final class IndexScrubber {
         this.database = database;
     }
 
-    void verifyFiles(LongConsumer throttle) {
+    List<Long> verifyFileList() {
         verifyManifest();
-        for (LiveFileMetaData file : database.call(RocksDB::getLiveFilesMetaData)) {
-            if (database.call(rocks -> verifyUnlessGone(rocks, file))) throttle.accept(file.size());
-        }
+        return database.call(IndexScrubber::liveFiles);
+    }
+
+    long verifyFile(long number) {
+        Path file = database.folder.resolve(String.format(Locale.ROOT, "%06d.sst", number));
+        return database.call(rocks -> {
+            try {
+                SstCheck.verify(file.toString());
+                return Files.size(file);
+            } catch (IOException compactedAwaySince) {
+                return 0L;
+            } catch (RocksDBException e) {
+                if (liveFiles(rocks).contains(number)) throw e;
+                return 0L;
+            }
+        });
+    }
+
+    private static List<Long> liveFiles(RocksDB rocks) {
+        return rocks.getLiveFilesMetaData().stream()
+                .map(file -> Long.parseLong(file.fileName().replaceAll("\\D", "")))
+                .sorted()
+                .toList();
     }
 
     /** RocksDB reads its list of files only when it opens, so damage to that would otherwise wait for a restart. */
@@ -56,17 +75,5 @@ public final class IndexScrubber {
             throw new UncheckedIOException(e);
         }
         return damaged;
-    }
-
-    private boolean verifyUnlessGone(RocksDB rocks, LiveFileMetaData file) throws RocksDBException {
-        try {
-            SstCheck.verify(file.path() + file.fileName());
-            return true;
-        } catch (RocksDBException e) {
-            boolean compactedAway = rocks.getLiveFilesMetaData().stream()
-                    .noneMatch(live -> live.fileName().equals(file.fileName()));
-            if (compactedAway) return false;
-            throw e;
-        }
     }
 }

@@ -3,7 +3,6 @@ package io.kestrel.index.rocks;
 import io.kestrel.index.api.DamagedIndexException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -94,8 +93,21 @@ public interface IndexStore extends AutoCloseable {
 
     void limitCompaction(long bytesPerSecond);
 
-    /** See {@code EventIndex#verify}. */
-    void verify(LongConsumer throttle);
+    /** The first key of each file. */
+    default List<byte[]> firstKeys() {
+        return List.of();
+    }
+
+    /** Look-ups become hundreds of times slower once they ask more files than this. */
+    default int mostOpenFiles() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** See {@code EventIndex#verifyFileList}. */
+    List<Long> verifyFileList();
+
+    /** See {@code EventIndex#verifyFile}. */
+    long verifyFile(long number);
 
     /** Makes a new folder that holds the store as it is now. Its large files are hard links, so it takes no time or room. */
     void checkpointTo(Path target);

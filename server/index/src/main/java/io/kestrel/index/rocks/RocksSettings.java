@@ -1,5 +1,7 @@
 package io.kestrel.index.rocks;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import io.kestrel.index.api.IndexOptions;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,6 +34,15 @@ final class RocksSettings implements AutoCloseable {
     /** A run can be cut into several files only if it has a level to itself. */
     private static final int LEVELS = 24;
 
+    /** For the log's segments, the peers and the runtime. */
+    private static final int FILES_OF_OTHERS = 1280;
+
+    /**
+     * Opening a file reads all its filters, some megabytes, so those that look-ups ask must stay open: about 5,200 for 30
+     * billion events with random keys. Two thirds of the process's limit are for clients' connections.
+     */
+    static final int MOST_OPEN_FILES = Math.clamp(processFileLimit() / 3 - FILES_OF_OTHERS, 2048, 16_384);
+
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
     private final RateLimiter compactionRate;
 
@@ -59,15 +70,14 @@ final class RocksSettings implements AutoCloseable {
                 .setNumLevels(LEVELS)
                 .setLevel0FileNumCompactionTrigger(MAX_SORTED_RUNS)
                 .setMaxSubcompactions(options.threads())
-                // A merge keeps the filters and block indexes of the file that it is writing in memory.
-                .setTargetFileSizeBase(Math.clamp(2 * options.cacheBytes(), 8 * MIB, 128 * MIB))
+                .setTargetFileSizeBase(options.fileBytes())
                 // One job is set aside for memtables. Of the rest, a merge that takes hours must leave one for new
                 // files.
                 .setMaxBackgroundJobs(1 + Math.max(2, options.threads()))
                 .setRateLimiter(compactionRate)
                 .setBytesPerSync(WRITE_BACK_BYTES)
                 // A start opens only some of the files, however many there are.
-                .setMaxOpenFiles(2048)
+                .setMaxOpenFiles(MOST_OPEN_FILES)
                 .setMaxFileOpeningThreads(options.threads())
                 .setSkipStatsUpdateOnDbOpen(true)
                 .setMaxManifestFileSize(16 * MIB)
@@ -88,6 +98,12 @@ final class RocksSettings implements AutoCloseable {
         ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
         reads = own(new ReadOptions());
         scans = own(new ReadOptions()).setFillCache(false);
+    }
+
+    private static long processFileLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
     }
 
     void limitCompaction(long bytesPerSecond) {

@@ -1,5 +1,6 @@
 package io.kestrel.index.rocks;
 
+import org.rocksdb.LiveFileMetaData;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
@@ -12,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.LiveFileMetaData;
@@ -196,8 +196,23 @@ public final class RocksStore implements IndexStore {
     }
 
     @Override
-    public void verify(LongConsumer throttle) {
-        new IndexScrubber(this).verifyFiles(throttle);
+    public List<byte[]> firstKeys() {
+        return call(RocksDB::getLiveFilesMetaData).stream().map(LiveFileMetaData::smallestKey).toList();
+    }
+
+    @Override
+    public int mostOpenFiles() {
+        return RocksSettings.MOST_OPEN_FILES;
+    }
+
+    @Override
+    public List<Long> verifyFileList() {
+        return new IndexScrubber(this).verifyFileList();
+    }
+
+    @Override
+    public long verifyFile(long number) {
+        return new IndexScrubber(this).verifyFile(number);
     }
 
     @Override
