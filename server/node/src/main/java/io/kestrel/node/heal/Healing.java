@@ -103,9 +103,10 @@ public final class Healing implements AutoCloseable {
                 config.size().log().scrubbing().bytesPerSecond(),
                 () -> log.head().position(),
                 System::nanoTime);
+        var bookmark = new ScrubBookmark(config.folder(), System::nanoTime);
         watchers = new Watchers(consensus, chain, scrubber);
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
-        start(new Loop("scrubber", () -> scrub(scrubber, pace), config.onFatal()));
+        start(new Loop("scrubber", () -> scrub(scrubber, pace, bookmark), config.onFatal()));
     }
 
     /** Whether this replica's chain is known to be the majority's. Until it is, the node serves nothing. */
@@ -191,9 +192,9 @@ public final class Healing implements AutoCloseable {
         }
     }
 
-    private long scrub(Scrubber scrubber, ScrubRate pace) {
+    private long scrub(Scrubber scrubber, ScrubRate pace, ScrubBookmark bookmark) {
         try {
-            scrubber.pass(new ReadThrottle(pace, SCRUB_REST_FACTOR, () -> stopping));
+            scrubber.pass(new ReadThrottle(pace, SCRUB_REST_FACTOR, () -> stopping), bookmark);
             pace.onPassEnded();
         } catch (CancellationException stopped) {
             return Loop.UNTIL_SIGNALLED;

@@ -1,5 +1,8 @@
 package io.kestrel.node.heal;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import io.kestrel.node.heal.ScrubBookmark.Place;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
@@ -35,25 +38,53 @@ final class Scrubber {
 
     /** One pass over everything. Returns what it found wrong. */
     List<String> pass(ReadThrottle throttle) {
+        return pass(throttle, Optional.empty(), _ -> {});
+    }
+
+    /** The same, from where an unfinished one had got to. */
+    List<String> pass(ReadThrottle throttle, ScrubBookmark bookmark) {
+        return pass(throttle, bookmark.take(), bookmark::reached);
+    }
+
+    private List<String> pass(ReadThrottle throttle, Optional<Place> start, Consumer<Place> progress) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
         log.repair().mendSegmentDigests().ifPresent(found::add);
         found.forEach(incidents::report);
         long lastIndex = log.lastIndex();
-        // A pass over terabytes takes days. Starting anywhere, a node that restarts more often still covers it all.
-        long start = 1 + ThreadLocalRandom.current().nextLong(Math.max(1, lastIndex));
-        LogRepair.Scrubbed first = scrubSegment(start, throttle, found);
-        scrubSegments(first.lastIndex() + 1, lastIndex, throttle, found);
-        scrubSegments(1, first.firstIndex() - 1, throttle, found);
-        checkIndex(index -> index.verify(throttle), found);
+        // Starting anywhere, a node that restarts too often to keep a bookmark still covers it all.
+        long anywhere = 1 + ThreadLocalRandom.current().nextLong(Math.max(1, lastIndex));
+        var order = new ScrubOrder(start.map(Place::entry).orElse(anywhere), lastIndex);
+        EventIndex index = listIndex(null, order, start, found);
+        while (!order.isOver()) {
+            long before = throttle.bytes();
+            Place place = order.place();
+            if (order.isIndexNext()) {
+                if (index != null && index.damage() == null)
+                    checkIndex(index, open -> throttle.accept(open.verifyFile(place.indexFile())), found);
+                order.onIndexFile(throttle.bytes() - before);
+            } else {
+                LogRepair.Scrubbed segment = scrubSegment(place.entry(), throttle, found);
+                order.onSegment(segment.firstIndex(), segment.lastIndex(), throttle.bytes() - before, log.lastIndex());
+            }
+            progress.accept(order.place());
+            index = listIndex(index, order, start, found);
+        }
         incidents.scrubPasses.incrementAndGet();
         incidents.scrubbedBytes.addAndGet(throttle.bytes());
         return found;
     }
 
-    private void scrubSegments(long from, long through, ReadThrottle throttle, List<String> found) {
-        for (long index = from; index <= Math.min(through, log.lastIndex()); ) {
-            index = scrubSegment(index, throttle, found).lastIndex() + 1;
-        }
+    /** An index may be opened, or replaced, in the middle of a pass. Returns the one whose files the order now has. */
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable EventIndex listIndex(
+            @Nullable EventIndex listed, ScrubOrder order, Optional<Place> start, List<String> found) {
+        EventIndex index = indexer.index();
+        if (index == listed) return listed;
+        List<Long> files = new ArrayList<>();
+        checkIndex(index, open -> files.addAll(open.verifyFileList()), found);
+        long anywhere = files.isEmpty() ? 0 : files.get(ThreadLocalRandom.current().nextInt(files.size()));
+        order.setIndexFiles(files, start.map(Place::indexFile).orElse(anywhere));
+        return index;
     }
 
     private LogRepair.Scrubbed scrubSegment(long index, ReadThrottle throttle, List<String> found) {
@@ -63,7 +94,7 @@ final class Scrubber {
                     .formatted(segment.damagedEntries(), segment.firstIndex(), segment.lastIndex()));
         } else if (segment.lastIndex() >= segment.firstIndex()) {
             long sample = ThreadLocalRandom.current().nextLong(segment.firstIndex(), segment.lastIndex() + 1);
-            checkIndex(open -> compareWithLog(open, sample), found);
+            checkIndex(indexer.index(), open -> compareWithLog(open, sample), found);
         }
         return segment;
     }
@@ -77,9 +108,9 @@ final class Scrubber {
         });
     }
 
-    private void checkIndex(Consumer<EventIndex> check, List<String> found) {
+    private void checkIndex(@Nullable EventIndex index, Consumer<EventIndex> check, List<String> found) {
         try {
-            if (indexer.index() instanceof EventIndex index) check.accept(index);
+            if (index != null) check.accept(index);
         } catch (DamagedIndexException damage) {
             found.add("the index was damaged: " + damage.getMessage());
             incidents.report("The index is damaged, and is being rebuilt from the log: " + damage.getMessage());
