@@ -57,6 +57,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [index-layout](index-layout.md): a tag's history is one point look-up
 - [index-stubs](index-stubs.md): an active tag's counts stay in memory, current with every flush
 - [index-compaction](index-compaction.md): why the index compacts in tiers
+- [thirty-billion](thirty-billion.md): random keys, open files, filters and scrubbing on a log that long
 - [long-log](long-log.md): 100 million events with cold caches, and reading it all
 - [compression](compression.md): why that is left to the file system
 - [healing](healing.md): repair in place, entry by entry

@@ -111,6 +111,6 @@ The last segment, the entries after the checkpoint, and the index's last unflush
 snapshot. The filter of all tags is refilled in the background. Only the listing of segments grows with the log: 94,000 of them, as many as 30 billion events fill, took 0.5 s from
 a file system in memory. `ThirtyBillionTest` runs real nodes across position 7 × 2³², and found nothing.
 
-A new leader has no cache of its own to fill: every voter keeps the same index and answers its share of the decision reads.
+With time-ordered keys ([random ones differ](thirty-billion.md#filters)), a new leader has no cache of its own to fill: every voter keeps the same index and answers its share of the decision reads.
 With three voters, the p99 in the 10 s after the election, the old leader's restart included, was 20, 35 and 48 ms on the long log, and
 22, 38 and 59 on the short one (304 and 18 in the starved run). A sole voter is another matter: it returns to a backlog with a cold JVM, on any log, and for some seconds calls wait or are refused.

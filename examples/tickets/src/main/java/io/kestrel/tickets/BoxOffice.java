@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sells tickets under three rules: a seat has one holder, a fan has few tickets, and a promo code has limited uses. */
 public final class BoxOffice {
@@ -31,12 +33,19 @@ public final class BoxOffice {
     private final AsyncClient client;
     private final Rules rules;
     private final Checks checks;
+    private final @Nullable Supplier<String> keys;
 
     public BoxOffice(AsyncClient client, Rules rules) {
         this(client, rules, Checks.CONDITIONS);
     }
 
     public BoxOffice(AsyncClient client, Rules rules, Checks checks) {
+        this(client, rules, checks, null);
+    }
+
+    /** @param keys makes the key of a call whose order has none. If null, the client does, and its keys cost the store least. */
+    public BoxOffice(AsyncClient client, Rules rules, Checks checks, @Nullable Supplier<String> keys) {
+        this.keys = keys;
         this.checks = checks;
         this.client = client;
         this.rules = rules;
@@ -69,7 +78,12 @@ public final class BoxOffice {
 
     /** No rule depends on it, so it has no condition. */
     public CompletableFuture<AppendResult> activity(String fan, String show, Data data) {
-        return client.append(Append.of(TicketEvents.activity(fan, show, data)));
+        Append append = Append.of(TicketEvents.activity(fan, show, data));
+        return client.append(keys == null ? append : append.withKey(keys.get()));
+    }
+
+    private String newKey() {
+        return keys == null ? Keys.next() : keys.get();
     }
 
     private Decision<Refusal> take(Order order, List<Event> events) {
@@ -79,7 +93,8 @@ public final class BoxOffice {
             case PLAIN_CONDITIONS -> countingEverything(order, events);
         };
         decision = decision.whenDeclined(Rules::refusal);
-        return order.key() == null ? decision : decision.withKey(order.key());
+        if (order.key() != null) return decision.withKey(order.key());
+        return keys == null ? decision : decision.withKey(keys.get());
     }
 
     /** It reads one event a seat, however long the history is. The store works out the fan's and the code's balances. */
@@ -153,7 +168,7 @@ public final class BoxOffice {
             seats[i] = new Query.Item(forbidden, List.of(TicketEvents.seatOf(events.get(i))));
         Position before = Position.of(booking.at().value() - seats.length);
         String key = order.key() == null
-                ? Keys.next()
+                ? newKey()
                 : order.key() + '/' + events.get(0).type();
         return client.append(new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), before)), key, false));
     }

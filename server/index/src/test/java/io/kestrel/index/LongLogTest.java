@@ -33,7 +33,8 @@ class LongLogTest {
 
     @Test
     void aTagThatWasNeverSeenIsLookedUpOnceAndItsLaterEventsAreCounted() {
-        try (var index = EventIndex.openWithoutFlushing(new SimulatedFiles().open(OPTIONS), OPTIONS, () -> ALL, ChainHead.EMPTY)) {
+        try (var index = EventIndex.openWithoutFlushing(
+                new SimulatedFiles().open(OPTIONS), OPTIONS, () -> ALL, ChainHead.EMPTY)) {
             pushOutOfMemory(index);
             Query seat = Query.tagged("seat:new");
             assertThat(index.view().count(seat, 0, ALL)).isZero();
@@ -45,7 +46,8 @@ class LongLogTest {
             long sold = index.head().position();
             pushOutOfMemory(index);
             assertThat(index.view().withoutFileReads().count(seat, 0, ALL)).isOne();
-            assertThat(index.view().withoutFileReads().find(seat, 0, ALL, true, 1)).containsExactly(sold);
+            assertThat(index.view().withoutFileReads().find(seat, 0, ALL, true, 1))
+                    .containsExactly(sold);
         }
     }
 

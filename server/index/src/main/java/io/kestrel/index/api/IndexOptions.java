@@ -35,7 +35,8 @@ public record IndexOptions(
             new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256, 128 * MIB, 128 * MIB);
 
     /** For tests: a few hundred events fill the memory and reach the files. */
-    public static final IndexOptions TINY = new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8, 128 * MIB, 128 * MIB);
+    public static final IndexOptions TINY =
+            new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8, 128 * MIB, 128 * MIB);
 
     public IndexOptions {
         if (memoryBytes < 1
@@ -43,41 +44,100 @@ public record IndexOptions(
                 || !flushAge.isPositive()
                 || threads < 1
                 || compactionBytesPerSecond < 1
-                || blockPostings < 1 || mostFileBytes < 1 || mostTagFilterBytes < 0) {
+                || blockPostings < 1
+                || mostFileBytes < 1
+                || mostTagFilterBytes < 0) {
             throw new IllegalArgumentException("every index option must be positive");
         }
     }
 
     public IndexOptions withMemoryBytes(long bytes) {
-        return new IndexOptions(bytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
+        return new IndexOptions(
+                bytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                mostTagFilterBytes);
     }
 
     public IndexOptions withCacheBytes(long bytes) {
-        return new IndexOptions(memoryBytes, bytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
+        return new IndexOptions(
+                memoryBytes,
+                bytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                mostTagFilterBytes);
     }
 
     public IndexOptions withFlushAge(Duration age) {
-        return new IndexOptions(memoryBytes, cacheBytes, age, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
+        return new IndexOptions(
+                memoryBytes,
+                cacheBytes,
+                age,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                mostTagFilterBytes);
     }
 
     public IndexOptions withThreads(int count) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, count, compactionBytesPerSecond, blockPostings, mostFileBytes, mostTagFilterBytes);
+        return new IndexOptions(
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                count,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                mostTagFilterBytes);
     }
 
     public IndexOptions withCompactionBytesPerSecond(long rate) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings, mostFileBytes, mostTagFilterBytes);
+        return new IndexOptions(
+                memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings, mostFileBytes, mostTagFilterBytes);
     }
 
     public IndexOptions withBlockPostings(int count) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, count, mostFileBytes, mostTagFilterBytes);
+        return new IndexOptions(
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                count,
+                mostFileBytes,
+                mostTagFilterBytes);
     }
 
     public IndexOptions withMostFileBytes(long bytes) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, bytes, mostTagFilterBytes);
+        return new IndexOptions(
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                bytes,
+                mostTagFilterBytes);
     }
 
     public IndexOptions withMostTagFilterBytes(long bytes) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, bytes);
+        return new IndexOptions(
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                bytes);
     }
 
     /** A merge keeps the filters and block indexes of the file that it is writing in memory. */

@@ -148,7 +148,8 @@ public final class Flusher {
     }
 
     private FlushRateLimiter paceFor(Memtable memtable) {
-        // This thread loads the filter between flushes, so it cannot spend that time on rests. A sweep may last for many
+        // This thread loads the filter between flushes, so it cannot spend that time on rests. A sweep may last for
+        // many
         // hours, and gets only the time that paced flushes leave.
         boolean hasOtherWork = files.termBloomFilter.isLoading();
         return new FlushRateLimiter(

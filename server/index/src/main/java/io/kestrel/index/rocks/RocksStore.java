@@ -1,6 +1,5 @@
 package io.kestrel.index.rocks;
 
-import org.rocksdb.LiveFileMetaData;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
@@ -197,7 +196,9 @@ public final class RocksStore implements IndexStore {
 
     @Override
     public List<byte[]> firstKeys() {
-        return call(RocksDB::getLiveFilesMetaData).stream().map(LiveFileMetaData::smallestKey).toList();
+        return call(RocksDB::getLiveFilesMetaData).stream()
+                .map(LiveFileMetaData::smallestKey)
+                .toList();
     }
 
     @Override

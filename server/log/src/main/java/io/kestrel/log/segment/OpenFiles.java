@@ -58,7 +58,9 @@ public final class OpenFiles implements Closeable {
 
     /** Opening may wait for the disk, so it holds no lock. */
     private FileChannel open(Key key) throws IOException {
-        Path file = key.offsetIndex() ? key.segment().offsetIndex(directory) : key.segment().file(directory);
+        Path file = key.offsetIndex()
+                ? key.segment().offsetIndex(directory)
+                : key.segment().file(directory);
         while (true) {
             if (closed) throw new IOException("the log is closed");
             long forgottenBefore = forgotten;

@@ -26,7 +26,8 @@ class OpenFilesTest {
     @Test
     void aSlowOpenHoldsUpNoOtherAndDoesNotKeepAFileThatWasReplacedMeanwhile() throws Exception {
         Path pipe = folder.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
         Files.createLink(SLOW.file(folder), pipe);
         Files.writeString(OTHER.file(folder), "other");
         try (var files = new OpenFiles(folder, 8)) {
@@ -36,7 +37,10 @@ class OpenFilesTest {
 
             assertThat(files.records(OTHER).size()).isEqualTo(5);
 
-            Files.move(Files.writeString(folder.resolve("new"), "repaired"), SLOW.file(folder), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(
+                    Files.writeString(folder.resolve("new"), "repaired"),
+                    SLOW.file(folder),
+                    StandardCopyOption.ATOMIC_MOVE);
             files.forget(SLOW);
             try (var _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
                 assertThat(slow.get().size()).isEqualTo(8);
@@ -57,6 +61,7 @@ class OpenFilesTest {
 
     private static boolean isOpening(Thread thread) {
         return Arrays.stream(thread.getStackTrace())
-                .anyMatch(frame -> frame.isNativeMethod() && frame.getMethodName().startsWith("open"));
+                .anyMatch(
+                        frame -> frame.isNativeMethod() && frame.getMethodName().startsWith("open"));
     }
 }

@@ -52,7 +52,12 @@ final class ScrubBookmark {
         if (nanos.getAsLong() - savedNanos < SAVE_EVERY_NANOS) return;
         savedNanos = nanos.getAsLong();
         try {
-            Files.write(file, ByteBuffer.allocate(BYTES).putLong(place.entry).putLong(place.indexFile).array());
+            Files.write(
+                    file,
+                    ByteBuffer.allocate(BYTES)
+                            .putLong(place.entry)
+                            .putLong(place.indexFile)
+                            .array());
         } catch (IOException e) {
             LOG.debug("Cannot write {}", file, e);
         }

@@ -1,8 +1,5 @@
 package io.kestrel.node.heal;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.node.heal.ScrubBookmark.Place;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
@@ -11,12 +8,15 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogRepair;
+import io.kestrel.node.heal.ScrubBookmark.Place;
 import io.kestrel.node.state.Indexer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +82,8 @@ final class Scrubber {
         if (index == listed) return listed;
         List<Long> files = new ArrayList<>();
         checkIndex(index, open -> files.addAll(open.verifyFileList()), found);
-        long anywhere = files.isEmpty() ? 0 : files.get(ThreadLocalRandom.current().nextInt(files.size()));
+        long anywhere =
+                files.isEmpty() ? 0 : files.get(ThreadLocalRandom.current().nextInt(files.size()));
         order.setIndexFiles(files, start.map(Place::indexFile).orElse(anywhere));
         return index;
     }

@@ -23,7 +23,8 @@ class ScrubOrderTest {
     @Test
     void theIndexTakesTurnsWithTheLog() {
         assertThat(pass(new Place(35, 8), 60, 60))
-                .containsExactly("log 31", "index 8", "log 41", "index 12", "log 51", "index 7", "log 1", "log 11", "log 21");
+                .containsExactly(
+                        "log 31", "index 8", "log 41", "index 12", "log 51", "index 7", "log 1", "log 11", "log 21");
     }
 
     @Test

@@ -177,10 +177,15 @@ public final class BenchCommand {
                             paramLabel = "DIR",
                             description = "A control group below which that cap can be set, page cache included.")
                     @Nullable
-                    Path cgroup) {
+                    Path cgroup,
+            @Option(
+                            names = "--aged",
+                            description =
+                                    "Give the longest log random keys, and the file counts and cache shares of 30 billion events.")
+                    boolean aged) {
         if (sizes != null && Collections.min(sizes) < 1) throw CommandFailure.invalid("--events must be 1 or more.");
         if (memoryMib < 256) throw CommandFailure.invalid("--memory-mib must be 256 or more.");
-        return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib));
+        return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib, aged));
     }
 
     @Command(description = "The on-sale while a voter returns 20 million events behind.")

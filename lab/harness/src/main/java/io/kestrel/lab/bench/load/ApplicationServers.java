@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.client.AsyncClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -34,7 +36,11 @@ public final class ApplicationServers implements AutoCloseable {
 
     /** Returns once each has had an answer from the cluster. */
     public ApplicationServers(TestBed bed, int count, Rules rules, Checks checks, Meter meter) {
-        this(Stream.generate(() -> bed.newClient(DEADLINE)).limit(count).toList(), rules, checks, meter, bed.ledger());
+        this(bed, count, rules, client -> new BoxOffice(client, rules, checks), meter);
+    }
+
+    ApplicationServers(TestBed bed, int count, Rules rules, Function<AsyncClient, BoxOffice> office, Meter meter) {
+        this(Stream.generate(() -> bed.newClient(DEADLINE)).limit(count).toList(), rules, office, meter, bed.ledger());
         bed.timeline()
                 .rate(
                         Timeline.Chart.RATE,
@@ -44,10 +50,11 @@ public final class ApplicationServers implements AutoCloseable {
                                 .sum());
     }
 
-    ApplicationServers(List<KestrelClient> own, Rules rules, Checks checks, Meter meter, Ledger ledger) {
+    ApplicationServers(
+            List<KestrelClient> own, Rules rules, Function<AsyncClient, BoxOffice> office, Meter meter, Ledger ledger) {
         for (KestrelClient client : own) {
             clients.add(client);
-            tills.add(new Till(new BoxOffice(client.async(), rules, checks), rules, meter, ledger));
+            tills.add(new Till(office.apply(client.async()), rules, meter, ledger));
             tillsByLoop
                     .computeIfAbsent(client.async().executor(), _ -> new ArrayList<>())
                     .add(tills.getLast());

@@ -13,7 +13,7 @@ import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.model.Position;
-import io.kestrel.tickets.Checks;
+import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.TicketEvents;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +56,8 @@ public final class LoneServer implements AutoCloseable {
         this.number = number;
         ledger = new Ledger(start);
         catalogue = new Catalogue(plan, Long.toString(start.value(), Character.MAX_RADIX) + ".");
-        server = new ApplicationServers(List.of(client), plan.rules(), Checks.CONDITIONS, meter, ledger);
+        server = new ApplicationServers(
+                List.of(client), plan.rules(), async -> new BoxOffice(async, plan.rules()), meter, ledger);
         String tag = number % SERVERS_PER_READER == 0
                 ? null
                 : TicketEvents.showTag(catalogue.show(number).id());

@@ -6,6 +6,7 @@ import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
 import java.time.Duration;
@@ -14,7 +15,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running on-sale. The caller sets its course, one phase after another:
@@ -48,7 +51,7 @@ public final class OnSale implements AutoCloseable {
     private final long startNanos;
     private int hotShows;
 
-    private OnSale(TestBed bed, OnSalePlan plan, Checks checks) {
+    private OnSale(TestBed bed, OnSalePlan plan, Checks checks, @Nullable Supplier<String> keys) {
         this.bed = bed;
         this.plan = plan;
         rules = plan.rules();
@@ -57,7 +60,8 @@ public final class OnSale implements AutoCloseable {
         catalogue = new Catalogue(plan, bed.idPrefix());
         int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS) + plan.crowd() + 10_000;
         meter = new Meter(bed.timeline(), bed.processes(), mostInFlight);
-        servers = new ApplicationServers(bed, plan.servers(), rules, checks, meter);
+        servers = new ApplicationServers(
+                bed, plan.servers(), rules, client -> new BoxOffice(client, rules, checks, keys), meter);
         subscribers = new Subscribers(plan, catalogue, servers.clients(), meter, bed);
         var payloads = new Payloads(plan.seed(), plan.dataBytes());
         for (ScheduledExecutorService loop : servers.loops()) {
@@ -72,7 +76,15 @@ public final class OnSale implements AutoCloseable {
     }
 
     public static OnSale start(TestBed bed, OnSalePlan plan, Checks checks) {
-        var sale = new OnSale(bed, plan, checks);
+        return start(new OnSale(bed, plan, checks, null));
+    }
+
+    /** Every append has one of the {@link RandomKeys}. */
+    public static OnSale startWithRandomKeys(TestBed bed, OnSalePlan plan) {
+        return start(new OnSale(bed, plan, Checks.CONDITIONS, RandomKeys::next));
+    }
+
+    private static OnSale start(OnSale sale) {
         for (Shoppers share : sale.shoppers) share.start(nanos -> sale.rateAt(nanos) / sale.shoppers.size());
         return sale;
     }

@@ -4,6 +4,7 @@ import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -17,12 +18,17 @@ import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code bench history}: the same on-sale on logs of very different lengths, whose files are not in memory. */
@@ -44,6 +50,8 @@ public final class HistoryScenario implements Scenario {
             long events,
             double indexBytesPerEvent,
             double dataMiB,
+            long indexFiles,
+            long segments,
             Phase sale,
             Phase duringScan,
             double scanEventsPerSecond,
@@ -57,9 +65,14 @@ public final class HistoryScenario implements Scenario {
     private final List<Long> sizes;
     private final @Nullable Path cgroup;
     private final long memoryMib;
+    private final boolean aged;
 
-    /** @param sizes in events; if empty, the usual ones, scaled */
-    public HistoryScenario(List<Long> sizes, @Nullable Path cgroup, long memoryMib) {
+    /**
+     * @param sizes in events; if empty, the usual ones, scaled
+     * @param aged whether the longest log is an {@link AgedModel}
+     */
+    public HistoryScenario(List<Long> sizes, @Nullable Path cgroup, long memoryMib, boolean aged) {
+        this.aged = aged;
         this.sizes = sizes.stream().sorted().toList();
         this.cgroup = cgroup;
         this.memoryMib = memoryMib;
@@ -91,33 +104,36 @@ public final class HistoryScenario implements Scenario {
         // The driver's first crowd meets code that is not compiled yet. In the yardstick, that would flatter the long
         // log.
         if (wanted.size() > 1) {
-            measure(run, plan, 1, episode, episode);
+            measure(run, plan, 1, false, episode, episode);
             if (!run.report().auditPassed()) return;
         }
 
         List<Outcome> outcomes = new ArrayList<>();
         for (long size : wanted) {
-            outcomes.add(measure(run, plan, size, length, episode));
+            outcomes.add(measure(run, plan, size, aged && size == wanted.getLast(), length, episode));
             if (!run.report().auditPassed()) return;
         }
         report(run.report(), plan, outcomes);
     }
 
-    private Outcome measure(Run run, OnSalePlan plan, long size, Duration length, Duration episode) {
+    private Outcome measure(Run run, OnSalePlan plan, long size, boolean isAged, Duration length, Duration episode) {
+        UnaryOperator<NodeSpec> age = isAged ? new AgedModel(size)::applyTo : UnaryOperator.identity();
         try (var cap = new MemoryCap(cgroup, memoryMib);
-                LocalCluster cluster =
-                        LocalCluster.prepare(TestBed.clusterOptions(run).customise(cap::applyTo))) {
-            long events = Past.give(cluster, cluster.nodes(), plan, PAST_DATA_BYTES, size, run::say);
+                LocalCluster cluster = LocalCluster.prepare(
+                        TestBed.clusterOptions(run).customise(cap::applyTo).customise(age))) {
+            long events = Past.of(cluster, plan, PAST_DATA_BYTES, isAged).give(cluster.nodes(), size, run::say);
             Path folder = cluster.nodes().getFirst().dataDir();
             double indexBytesPerEvent = (double) Folders.bytes(folder.resolve("index")) / events;
             double dataMiB = Folders.bytes(folder) / (double) (1 << 20);
+            long indexFiles = count(folder.resolve("index"), ".sst");
+            long segments = count(folder.resolve("log"), ".log");
             PageCache.writeBack(cluster.dir());
             if (!evict(cluster)) run.report().note("The page cache could not be emptied, so the files were not cold.");
             cluster.startAll();
             cluster.awaitReady();
 
             try (TestBed bed = TestBed.withPast(run, cluster, "%,d events".formatted(events));
-                    OnSale sale = OnSale.start(bed, plan)) {
+                    OnSale sale = isAged ? OnSale.startWithRandomKeys(bed, plan) : OnSale.start(bed, plan)) {
                 sale.warmUp();
                 evict(cluster);
                 Phase main = sale.measureWithHotShow(length);
@@ -147,12 +163,22 @@ public final class HistoryScenario implements Scenario {
                         events,
                         indexBytesPerEvent,
                         dataMiB,
+                        indexFiles,
+                        segments,
                         main,
                         duringScan,
                         scanRate[0],
                         restartSeconds[0],
                         newLeader);
             }
+        }
+    }
+
+    private static long count(Path folder, String suffix) {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(suffix)).count();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -178,6 +204,8 @@ public final class HistoryScenario implements Scenario {
                 .figure("slowdown", slowdown)
                 .figure("restartSeconds", restartSeconds)
                 .figure("indexBytesPerEvent", largest.indexBytesPerEvent)
+                .figure("indexFiles", largest.indexFiles)
+                .figure("segments", largest.segments)
                 .figure("memoryCapMiB", cgroup == null ? Double.NaN : (double) memoryMib)
                 .figure("sizes", outcomes.stream().map(Outcome::events).toList())
                 .figure("dataMiBBySize", each(outcomes, Outcome::dataMiB))
@@ -204,6 +232,9 @@ public final class HistoryScenario implements Scenario {
                 .target(Target.atMost("slowdown on the longest log", slowdown, MOST_SLOWDOWN))
                 .target(Target.atMost("seconds until a killed node is ready", restartSeconds, MOST_RESTART_SECONDS))
                 .target(Target.atMost("index bytes an event", largest.indexBytesPerEvent, MOST_INDEX_BYTES));
+        if (aged)
+            report.note("The longest log was a model of 30 billion events, with random keys and %d MiB of index cache."
+                    .formatted(new AgedModel(largest.events).cacheMib()));
         if (cgroup == null)
             report.note("Only the heap was capped, so files stayed in the page cache once read. Use --cgroup.");
     }

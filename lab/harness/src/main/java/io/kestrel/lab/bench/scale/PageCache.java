@@ -1,49 +1,78 @@
 package io.kestrel.lab.bench.scale;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Makes the operating system forget a folder's files. That needs GNU dd, but no privileges. */
+/** Makes the operating system forget a folder's files, of which there may be 200,000. That needs Linux, but no privileges. */
 final class PageCache {
+    private static final int READ_ONLY = 0;
+    private static final int DONT_NEED = 4;
+
     private PageCache() {}
 
     /** Returns false if this machine cannot. */
     static boolean evict(Path folder) {
-        String eachFile =
-                "for file; do [ ! -e \"$file\" ] || dd if=\"$file\" iflag=nocache count=0 || [ ! -e \"$file\" ] || exit 1; done";
-        List<String> command = new ArrayList<>(List.of("sh", "-c", eachFile, "sh"));
-        try {
-            for (String part : List.of("log", "index")) {
-                try (Stream<Path> files = Files.list(folder.resolve(part))) {
-                    files.forEach(file -> command.add(file.toString()));
-                }
-            }
-            Process dd = new ProcessBuilder(command)
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .start();
-            return dd.onExit().join().exitValue() == 0;
-        } catch (IOException e) {
-            return false;
-        }
+        if (!System.getProperty("os.name").equals("Linux")) return false;
+        MethodHandle open = function("open", ADDRESS, JAVA_INT);
+        MethodHandle advise = function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        MethodHandle close = function("close", JAVA_INT);
+        return Stream.of("log", "index").flatMap(part -> list(folder.resolve(part)).stream()).toList().parallelStream()
+                .allMatch(file -> {
+                    try (var arena = Arena.ofConfined()) {
+                        int descriptor = (int) open.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
+                        // A running node deletes files.
+                        if (descriptor < 0) return !Files.exists(file);
+                        int error = (int) advise.invokeExact(descriptor, 0L, 0L, DONT_NEED);
+                        return (int) close.invokeExact(descriptor) == 0 && error == 0;
+                    } catch (Throwable e) {
+                        throw new IllegalStateException("cannot drop " + file + " from the page cache", e);
+                    }
+                });
     }
 
     /** Pages that are not yet written can neither be evicted, nor be allowed to slow a measured sync. */
     static void writeBack(Path folder) {
         try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path path : paths.toList()) {
-                try (var file = FileChannel.open(path)) {
-                    file.force(true);
-                }
-            }
+            paths.toList().parallelStream().forEach(PageCache::sync);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static void sync(Path path) {
+        try (var file = FileChannel.open(path)) {
+            file.force(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<Path> list(Path folder) {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle function(String name, MemoryLayout... arguments) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
     }
 }

@@ -13,6 +13,7 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.lab.bench.load.PastOrders;
+import io.kestrel.lab.bench.load.RandomKeys;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
@@ -43,8 +44,9 @@ import java.util.random.RandomGenerator;
  * is several times faster than appending. The same past always gives the same log.
  *
  * @param founders peer addresses by node id
+ * @param aged whether it has random keys, and as many files as 30 billion events
  */
-public record Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes) {
+public record Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes, boolean aged) {
     private static final long TERM = 1;
     private static final long START_MILLIS =
             Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
@@ -55,6 +57,10 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
     private static final int WRITES_AHEAD = 8;
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
 
+    public Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes) {
+        this(cluster, founders, plan, dataBytes, false);
+    }
+
     /** Gives each of {@code nodes}, which have never run, at least this many events. Returns the head. */
     public static long give(
             LocalCluster cluster,
@@ -63,14 +69,21 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
             int dataBytes,
             long events,
             Consumer<String> progress) {
+        return of(cluster, plan, dataBytes, false).give(nodes, events, progress);
+    }
+
+    static Past of(LocalCluster cluster, OnSalePlan plan, int dataBytes, boolean aged) {
         Map<String, String> founders = new TreeMap<>();
         for (LocalNode voter : cluster.voters())
             founders.put(voter.id(), voter.spec().advertisedPeer());
-        var past = new Past(cluster.name(), founders, plan, dataBytes);
+        return new Past(cluster.name(), founders, plan, dataBytes, aged);
+    }
+
+    long give(List<LocalNode> nodes, long events, Consumer<String> progress) {
         Path first = nodes.getFirst().dataDir();
-        long head = past.writeEvents(first, events, progress);
+        long head = writeEvents(first, events, progress);
         nodes.stream().skip(1).parallel().map(LocalNode::dataDir).forEach(folder -> Folders.copy(first, folder));
-        for (LocalNode node : nodes) past.assign(node.dataDir(), node.id());
+        for (LocalNode node : nodes) assign(node.dataDir(), node.id());
         return head;
     }
 
@@ -78,7 +91,12 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
     public long writeEvents(Path folder, long events, Consumer<String> progress) {
         var orders = new PastOrders(plan, dataBytes);
         IndexOptions options = IndexOptions.DEFAULT.withCompactionBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
-        try (SegmentLog log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults());
+        LogOptions logOptions = LogOptions.defaults();
+        if (aged) {
+            options = new AgedModel(events).shrink(options);
+            logOptions = new AgedModel(events).shrink(logOptions);
+        }
+        try (SegmentLog log = SegmentLog.open(folder.resolve("log"), logOptions);
                 EventIndex index = EventIndex.open(
                         folder.resolve("index"), options, () -> log.head().position());
                 ExecutorService indexing = Executors.newSingleThreadExecutor()) {
@@ -131,7 +149,8 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
             List<EncodedAppend> appends = new ArrayList<>();
             while (appends.size() < APPENDS_PER_BATCH) {
                 for (List<Event> events : orders.next(batchNumber * APPENDS_PER_BATCH, random)) {
-                    appends.add(EncodedAppend.of(key(START_MILLIS + batchNumber, random), events));
+                    String key = aged ? RandomKeys.next(random) : key(START_MILLIS + batchNumber, random);
+                    appends.add(EncodedAppend.of(key, events));
                 }
             }
             batches.add(appends);

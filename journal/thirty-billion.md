@@ -1,0 +1,41 @@
+# What bends between 200 million and 30 billion events
+
+## The problem
+
+Every benchmark ran on a log where the index has a few dozen files, every tag fits one filter, and every key has a time in it. A model of the
+index with 300 times smaller files, and a reading of the code, showed six things that a real log would not get away with.
+
+| At 30 billion | Before | Now |
+|---|---|---|
+| Random keys make about 5,200 files that look-ups ask | 2,048 stayed open, and opening one reads its 7 MB of filters. With 40% of full-size files closed, look-ups fell from 140,000 a second to 280. | The index takes its share of the process's limit, up to 16,384, and warns if that is too few |
+| Their filters take 22 GB | Loaded by the first look-ups, which only a leader makes | `FilterWarmer` |
+| The filter of all tags has given up | A new tag went to the files for every question until it had an event there, and once more after | Its absence is cached as an empty summary, which flushes extend: one look-up in all |
+| A sweep lasts 12 hours | Flushes were not paced meanwhile | They are, and the sweep gets the time that they leave. Not measured. |
+| 94,000 segments | Opened under one lock | Opened and closed outside it |
+| A pass of the scrubber takes 9 days | The index came last, and a restart began again | Log and index take turns, and a bookmark is saved once a minute |
+
+## Filters
+
+`FilterWarmer` asks the files for names that do not exist: beside each file's first key after a start, and beside one in 32 of the keys of each flush.
+Measured on an index of 15 million random keys in about 120 files, with 96 MiB of cache: what the first 2,000 new keys had to read, one run each.
+
+| When | Without | With |
+|---|--:|--:|
+| 3 s after a start | 18.7 MB | 0.7 MB |
+| After following 500,000 appends in 30 s, with no reads | 0.6 MB | 0.4 MB |
+| The same, with 15 reads of tags for 100 appends | 14.8 MB | 1.5 MB |
+| The same, with 100 for 100 | 17.2 MB | 14.7 MB |
+
+So a follower loses its keys' filters only to its own reads, and the sample keeps them only while those reads take longer to go through the cache
+than the sample takes to go round. Looking up every key on every follower would close that gap, at the leader's price on each. It was not built.
+
+## Old segments
+
+Eight threads read single events from 20,000 small segments in the page cache, twice each way, alternately, on a shared machine.
+
+| | Reads a second | Waiting for the lock |
+|---|--:|--:|
+| Opening under the lock | 34,500 and 33,800 | 84% |
+| **Outside it** | 252,000 and 268,000 | 17% |
+
+A repair may replace a file while a reader is opening it. So `forget` is counted, and a reader that it overlapped opens the file again.
