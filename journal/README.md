@@ -48,7 +48,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [overload](overload.md): what happens when more is asked than can be done
 - [tail-latency](tail-latency.md): where the slowest appends spent their time
 - [gains](gains.md): ten steps timed against their parents, and which of them show
-- [warm-up](warm-up.md): why the first hot show is slow, and why the answer is to rehearse
+- [warm-up](warm-up.md): why a first hot show and a new leader are slow, and the cache that each installation trains
 - [first-version](first-version.md): the first version that sold tickets, against which later ones are measured
 
 ## Storage
@@ -109,5 +109,6 @@ Nothing here is part of the build.
 - [io-uring-client](paths/io-uring-client/client.patch): the client on io_uring, which saved nothing
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
 - [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, not yet adopted
+- [less-inlining](paths/less-inlining/flags.patch): compiler flags that helped only on few cores
 - [segment-copy](paths/segment-copy/README.md): catching up by copying files
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority

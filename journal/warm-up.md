@@ -28,7 +28,7 @@ The profile is Java 25's ahead-of-time cache, 60 MB, taken from an earlier run o
 Compiling every branch, taken or not, was [tried earlier](tail-latency.md) and halves the speed of hot loops. A node that rehearses
 by itself at start was not built: it would need a second, throwaway cluster in its heap, and would do nothing for the clients.
 
-## The choice
+## The first choice
 
 Rehearse. A profile does as well or a little better, but it cannot be shipped, as it fits one build of the JDK and one set of jars. It would also be a part of the JVM that no fault
 run has covered. And one that was recorded from the benchmark flatters the benchmark.
@@ -38,3 +38,43 @@ The operations guide told operators to send a small rush before the real one.
 *Wrong guess:* that a profile, compiled at once (`-XX:+AOTCompileEagerly`), would cure a new leader's slow start under overload. The share of the peak after
 a kill was 0.74 and 0.77 with that, 0.84 with the profile alone, and 0.64 with neither. But the peak itself varied from 58,000 to 98,000 on that
 machine, and one more run with neither gave 1.42, so nothing was shown.
+
+## Then: a cache that each installation trains
+
+Nobody can rehearse an on-sale, so that choice was withdrawn, and the benchmarks lost their rehearsals. Two of its three objections can be met. A cache
+need not be shipped if it is made where the node is installed. And it flatters no benchmark if it is recorded from a load of its own: `kestrel train`
+sends every kind of call to a throwaway cluster, in waves from a trickle to an overload, while the recorded node follows, sees its leader die, and leads.
+The third stands in part: fault runs use the cache only above 3,000 appends a second, since lighter ones run their nodes without the optimising compiler.
+
+| Option | |
+|---|---|
+| **Train a cache at a node's first start** | No code in the server. It costs half a minute, once. |
+| Followers run a throwaway leader in their own process | It would leave compiled code and not only profiles. But it needs a second store in the heap, and competes for the cores at every start, which is when a cluster can least spare them. Not built. |
+| Compile every branch, taken or not (`PerMethodTrapLimit=0`) | Dearer, and no better: below |
+| Inline less, so that a new branch throws away less | Cheaper while the compiler is busy, and no gain at full size: below. The flags are in [paths](paths/less-inlining/flags.patch). |
+
+`bench failover --scale 0.2 --faults kill --times 2` on 8 cores, which that load fills to four fifths. Two rounds, alternately.
+
+| | No cache | With it | With it, compiled at once |
+|---|---|---|---|
+| Buyers' p99, ms | 726, 737 | 406, 390 | 537, 230 |
+| Longest pause in commits, ms | 194, 207 | 158, 141 | 147, 126 |
+| Seconds with a p99 over 100 ms | 18, 18 | 18, 4 | 21, 10 |
+
+So the cache helps a new leader, and does not cure it on full cores. Whether compiling at once helps, these runs cannot say. It is on, because without it a follower compiles none of
+the leader's code until it leads.
+
+`bench onsale --seconds 15 --no-floor` at full size, three times alternately, gave a worst p99 of 80, 67 and 91 ms without the cache and 61, 44 and 103 with it. That
+shows no gain. With limits at the commit, the crowd takes few branches in a node that other buyers do not. What was thrown away in its first second was
+mostly the benchmark's own code, and the two places in the example where an order first has a promo code.
+
+| `onsale --scale 0.15 --warm-up 30 --seconds 16`, 8 cores, three rounds | Microseconds an append, all processes | Worst p99, ms |
+|---|---|---|
+| The usual flags | 367, 353, 361 | 1,726, 322, 1,057 |
+| Every branch compiled | 386, 377, 377 | 2,585, 474, 967 |
+| Less inlining | 313, 317, 308 | 258, 268, 198 |
+| **At full size:** the usual flags | 201, 197, 190 | 152, 98, 98 |
+| **At full size:** less inlining | 197, 198, 200 | 152, 109, 277 |
+
+*Wrong guess:* that a small machine at a small scale stands for a large one. The compiler's work, about a core for the first minute, is the same at every scale. On 8 cores it
+fills the machine, and anything that lessens it looks like a large gain. On 32 it is a twentieth of the time. Less inlining may still suit a node on few cores.
