@@ -9,8 +9,11 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 @SuppressWarnings("NullAway.Init")
@@ -105,6 +110,24 @@ class SealerTest {
         SealDirectory.usual().removeSealsOf(folder);
 
         assertThat(sealer.state()).startsWith("removed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rwxrwx---", "rwx---rwx"})
+    void aSealThatOthersCouldHaveWrittenCountsForNothing(String permissions) throws IOException {
+        Path open = Files.createTempDirectory(SealDirectory.usual().path(), "open");
+        Path seal = SealDirectory.usual().sealsOf(folder).getFirst();
+        sealer.close();
+        Files.move(seal, open.resolve(seal.getFileName()));
+        Files.setPosixFilePermissions(open, PosixFilePermissions.fromString(permissions));
+        sealer = new Sealer(new SealDirectory(open), folder);
+
+        assertThat(sealer.start(identity, Vote.NONE, log)).isNull();
+        sealer.onConfirmed();
+
+        assertThat(sealer.state()).contains("another user can write");
+        assertThat(open).isEmptyDirectory();
+        Files.delete(open);
     }
 
     private @Nullable LogPoint restart(Vote onDisk) {
