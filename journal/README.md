@@ -72,6 +72,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [versions](versions.md): agreeing on a protocol and a format
 - [failover](failover.md): changing leader quickly, and only when needed
 - [consensus-core](consensus-core.md): elections and fitness to lead as state machines, their simulation and mutation tests
+- [sequencer-mutants](sequencer-mutants.md): what the simulations of the sequencer missed, and why the remaining mutants are harmless
 - [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits
 - [subscriptions](subscriptions.md): one pass over each batch, for all who wait
 - [costly-queries](costly-queries.md): a long walk keeps its thread, and takes turns

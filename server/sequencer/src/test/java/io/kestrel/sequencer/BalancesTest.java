@@ -61,6 +61,12 @@ class BalancesTest {
     }
 
     @Test
+    void aLargeBookingHasOneBalanceForEachSeat() {
+        assertThat(new Balances(holdABlockAnd(Event.of("Held", "seat:3")), rules(SEAT)).size())
+                .isEqualTo(BLOCK);
+    }
+
+    @Test
     void aSwapNeedsNoCount() {
         log.add(Append.of(Event.of("Held", "seat:1")));
 

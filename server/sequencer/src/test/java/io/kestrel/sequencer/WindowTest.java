@@ -82,6 +82,17 @@ class WindowTest {
     }
 
     @Test
+    void oneAppendMayBringFarMoreTagsThanASliceExpects() {
+        Window window = window(1, 0, 1);
+        String[] seats =
+                IntStream.range(0, 1000).mapToObj(seat -> "seat:" + seat).toArray(String[]::new);
+
+        window.add(new Footprint(Append.of(Event.of("Sold", seats)), List.of()));
+
+        assertThat(seats).allMatch(seat -> window.count(Query.tagged(seat), 0) == 1);
+    }
+
+    @Test
     void aTagIsNotTakenForAKeyOfTheSameName() {
         Window window = window(100, 0, 100);
         window.add(sale("first", "order-1"));

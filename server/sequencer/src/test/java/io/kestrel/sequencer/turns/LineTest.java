@@ -125,6 +125,20 @@ class LineTest {
     }
 
     @Test
+    void aLargeRoundThatNobodyWinsLastsUntilItsLastTurnIsOver() {
+        lose("bob", "cy", "dan");
+        pass(8);
+        assertAnswered("bob", "cy");
+        attempt("bob", "cy");
+
+        fail("bob");
+        assertAnswered();
+
+        fail("cy");
+        assertAnswered("dan");
+    }
+
+    @Test
     void roundsStayLargeUntilARetryLoses() {
         loseInACrowd(12);
         pass(8);
@@ -210,6 +224,30 @@ class LineTest {
 
         assertAnswered("dan");
         assertLetThrough();
+    }
+
+    @Test
+    void aNewcomerToALongIdleLineHasTheTurnToo() {
+        adaWins();
+        pass(300);
+
+        attempt("dan");
+        lose("bob");
+
+        assertLetThrough("dan");
+        assertAnswered();
+    }
+
+    @Test
+    void aNewcomersSlowLossStillEarnsTheRetryIfItComesBeforeTheTick() {
+        adaWins();
+        attempt("dan", "eve");
+        now += 250 * MILLI;
+
+        lose("dan");
+
+        assertAnswered("dan");
+        assertLetThrough("dan");
     }
 
     @Test
@@ -311,6 +349,18 @@ class LineTest {
         pass(99);
         assertAnswered();
         pass(1);
+        assertAnswered("cy");
+    }
+
+    @Test
+    void aLargeRoundDoesNotWaitForOneDistantBuyer() {
+        pass(50);
+        head++;
+        lose("ada", "bob", "cy");
+        assertAnswered("ada", "bob");
+
+        pass(8);
+
         assertAnswered("cy");
     }
 
