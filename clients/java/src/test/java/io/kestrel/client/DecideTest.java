@@ -218,6 +218,17 @@ class DecideTest {
     }
 
     @Test
+    void aKeyOfItsOwnIsNotShownWithADeclinedThatTheStoreNeedNotRecord() {
+        cluster.log.rules = List.of(Rule.onTag("one-holder", "seat:A1", 1, "Sold"));
+        Decision<String> bare = Decision.toAppend(Event.of("Sold", "seat:A1"));
+        client.decide(bare);
+
+        assertThat(((Failed<String>) client.decide(bare)).key()).isEmpty();
+        assertThat(((Failed<String>) client.decide(bare.withKey("order-17"))).key())
+                .isEqualTo("order-17");
+    }
+
+    @Test
     void aDecisionDoesNotWaitForAHotOneWithWhichItOnlySharesAFactThatNeitherChanges() {
         cluster.onAppend = group ->
                 group.members().get(0).events().get(0).tags().contains("page:hot") ? null : cluster.log.append(group);

@@ -33,6 +33,7 @@ public sealed interface Outcome<R> {
      *
      * @param answer Refused (this call appended nothing), Invalid, Unknown (decide again with {@code key} to settle it, or
      *     abandon that key), or a Declined that {@link Decision#whenDeclined} does not explain
+     * @param key empty with a Declined, unless the caller chose it
      */
     record Failed<R>(AppendResult answer, String key, int conflicts) implements Outcome<R> {}
 }

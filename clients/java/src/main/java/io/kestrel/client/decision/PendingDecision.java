@@ -155,7 +155,9 @@ public final class PendingDecision<R> extends Task {
     }
 
     private void fail(AppendResult answer) {
-        finish(new Outcome.Failed<>(answer, key(), conflicts));
+        // The store need not record that it declined a key which nobody has seen, so nobody may see it afterwards.
+        boolean keepsKey = answer instanceof Declined && decision.key == null;
+        finish(new Outcome.Failed<>(answer, keepsKey ? "" : key(), conflicts));
     }
 
     private void finish(Outcome<R> result) {
