@@ -10,6 +10,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -103,6 +104,12 @@ public interface Consensus extends AutoCloseable {
     default boolean holdsEveryCommit() {
         return false;
     }
+
+    /**
+     * Takes no entries for this long, or a trickle, because they are coming as files. It votes and promises as before, so
+     * to the others it is only slow. A later call replaces an earlier one.
+     */
+    default void pauseFetching(Duration time) {}
 
     NodeStatus.Role role();
 

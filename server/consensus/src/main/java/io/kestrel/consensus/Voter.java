@@ -28,6 +28,7 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StartupException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -173,6 +174,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     public long entriesBehind() {
         Raft raft = ticker.raft();
         return raft == null ? 0 : raft.entriesBehind();
+    }
+
+    @Override
+    public void pauseFetching(Duration time) {
+        if (ticker.raft() instanceof Raft raft) raft.pauseFetching(time);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.kestrel.log.repair.RedoRecord;
 import io.kestrel.log.repair.TailRecovery;
 import io.kestrel.log.segment.DamageList;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.write.DataLossMarker;
 import io.kestrel.log.write.DiskReserve;
@@ -24,6 +25,7 @@ import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -189,6 +191,18 @@ public final class SegmentLog implements AutoCloseable {
     /** Starts with the first batch that ends beyond {@code head}. If that is a head of this log, the batch follows it. */
     public BatchCursor batchesAfter(ChainHead head) {
         return new BatchCursor(catalog, reader, head);
+    }
+
+    /** The first few segments that hold an entry after {@code afterIndex}, take no more, and end by {@code throughIndex}. */
+    public List<FinishedSegment> finishedSegments(long afterIndex, long throughIndex, int most) {
+        List<FinishedSegment> found = new ArrayList<>();
+        for (SegmentCatalog.Span span = catalog.ofIndex(afterIndex + 1);
+                found.size() < most && span.next() instanceof Segment next && next.firstIndex() - 1 <= throughIndex;
+                span = catalog.ofIndex(next.firstIndex())) {
+            found.add(new FinishedSegment(
+                    fingerprintAt(span.segment().firstIndex() - 1), fingerprintAt(next.firstIndex() - 1)));
+        }
+        return found;
     }
 
     public LogRepair repair() {

@@ -10,8 +10,9 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.copy.FileService;
-import io.kestrel.node.copy.IndexCopy;
+import io.kestrel.node.copy.VerifiedSegments;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.heal.Resync;
@@ -75,6 +76,7 @@ final class NodeRuntime implements AutoCloseable {
         this.parts = parts;
         NodeSize size = config.size();
 
+        if (cause instanceof Restart.SegmentsCopied(VerifiedSegments segments)) segments.install(config, incidents);
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
@@ -119,8 +121,15 @@ final class NodeRuntime implements AutoCloseable {
                 size.subscriptionPace(),
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
-        if (!follows) own(new FileService(config.folder(), state, network, config.onFatal()));
-        IndexCopy indexCopy = own(new IndexCopy(config, state, consensus, network, readIndex, incidents));
+        if (!follows) own(new FileService(config.folder(), state, consensus, network, config.onFatal()));
+        FileCatchUp fileCatchUp = own(new FileCatchUp(
+                config,
+                state,
+                consensus,
+                network,
+                readIndex,
+                incidents,
+                segments -> restart.accept(new Restart.SegmentsCopied(segments))));
         CallCounters traffic = new CallCounters();
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(
@@ -138,7 +147,7 @@ final class NodeRuntime implements AutoCloseable {
                         subscriptions,
                         traffic,
                         CatchUpGauge.of(state, readIndex),
-                        indexCopy,
+                        fileCatchUp,
                         clockSkew),
                 traffic,
                 memory);
@@ -147,7 +156,7 @@ final class NodeRuntime implements AutoCloseable {
         indexer.start();
         consensus.start(new Applier(state, appends, tree, clockSkew, restart));
         healing.watch(consensus, indexer);
-        indexCopy.start();
+        fileCatchUp.start();
     }
 
     NodeStore store() {

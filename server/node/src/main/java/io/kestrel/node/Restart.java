@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.node.copy.VerifiedSegments;
 
 /** Why a {@link NodeRuntime} starts, and so what must be done to the data folder first. */
 sealed interface Restart {
@@ -9,6 +10,9 @@ sealed interface Restart {
 
     /** @param mayLoseCommits whether the node must count as having lost data until it has caught up */
     record SetAside(long afterIndex, boolean mayLoseCommits) implements Restart {}
+
+    /** Raft cannot be told that its log has grown, so copied segments are put in place while it is stopped. */
+    record SegmentsCopied(VerifiedSegments segments) implements Restart {}
 
     record NewHistory(HistoryChange change) implements Restart {}
 }

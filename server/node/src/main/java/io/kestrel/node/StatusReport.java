@@ -8,7 +8,7 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.commit.Appends;
-import io.kestrel.node.copy.IndexCopy;
+import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
@@ -31,7 +31,7 @@ record StatusReport(
         Subscriptions subscriptions,
         CallCounters traffic,
         CatchUpGauge catchUp,
-        IndexCopy indexCopy,
+        FileCatchUp fileCatchUp,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
@@ -65,7 +65,7 @@ record StatusReport(
     }
 
     private @Nullable String withProgress(@Nullable String waitingFor, CatchUpGauge.@Nullable Progress progress) {
-        if (indexCopy.doing() instanceof String copying) return waitingFor + ' ' + copying;
+        if (fileCatchUp.doing() instanceof String copying) return waitingFor + ' ' + copying;
         return progress == null ? waitingFor : waitingFor + ' ' + progress.describe();
     }
 

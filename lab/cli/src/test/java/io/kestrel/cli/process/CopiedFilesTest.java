@@ -7,6 +7,7 @@ import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.client.KestrelClient;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.RocksStore;
@@ -14,7 +15,11 @@ import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
+import io.kestrel.model.Append;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
@@ -23,7 +28,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,9 +42,14 @@ import org.junit.jupiter.api.Test;
 /** Catching up by files, while the source or the receiver dies, and from a source that is damaged. */
 class CopiedFilesTest extends RealProcessTest {
     private static final int EVENTS = 600_000;
+    private static final int FILLER_EVENTS = 160_000;
     private static final Pattern INDEX_COPY =
-            Pattern.compile("Copying the index of (\\w+),.*: (\\d+) of its (\\d+) bytes are missing");
+            Pattern.compile("Copying the index of (\\w+):  (\\d+) of its (\\d+) bytes are missing");
 
+    private static final Pattern LOG_COPY =
+            Pattern.compile("Copying the log of (\\w+): (\\d+) of its (\\d+) bytes are missing");
+
+    private final Map<Position, Event> filler = new HashMap<>();
     private final FaultyNetwork network = closedAfterwards(new FaultyNetwork());
 
     @Test
@@ -55,11 +67,9 @@ class CopiedFilesTest extends RealProcessTest {
                 .isBetween(1L, Long.parseLong(resumed.group(3)) - (1 << 20));
 
         cluster.node(resumed.group(1)).restart();
-        await("the copy to break off", () -> receiver.output().contains("Stopped copying the index"));
+        await("the copy to break off", () -> receiver.output().contains("Stopped copying from"));
         assertThat(receiver.isReady()).isFalse();
-        await(
-                "another try",
-                () -> INDEX_COPY.matcher(receiver.output()).results().count() > 1);
+        awaitLine(INDEX_COPY, receiver, 2);
         slow.mend();
 
         receiver.awaitReady();
@@ -90,9 +100,7 @@ class CopiedFilesTest extends RealProcessTest {
 
         FaultyNetwork.Trouble slow = emptyBehindASlowLink(receiver);
         assertThat(awaitCopy(receiver).group(1)).as("a follower is asked first").isEqualTo(source.id());
-        await(
-                "another source",
-                () -> INDEX_COPY.matcher(receiver.output()).results().count() > 1);
+        awaitLine(INDEX_COPY, receiver, 2);
         slow.mend();
 
         receiver.awaitReady();
@@ -134,15 +142,171 @@ class CopiedFilesTest extends RealProcessTest {
         File largest = filesIn(replica, "index")
                 .max(Comparator.comparingLong(File::length))
                 .orElseThrow();
-        try (var table = new RandomAccessFile(largest, "rw")) {
-            table.seek(table.length() / 2);
-            table.writeLong(0x1234_5678_9ABC_DEF0L);
-        }
+        damage(largest);
         replica.http().post("/v1/admin/verify", "{}");
 
         await("a copy", () -> healing(replica, "indexesCopied").equals("1"));
         assertThat(replica.awaitReady().details().get("indexRebuilds")).hasToString("1");
         assertAnswersLikeTheLog(replica, buyers);
+    }
+
+    @Test
+    void aVoterThatIsKilledWhileItCopiesSegmentsGoesOnWithThemAndIsNotSentThemAgain() {
+        startWithManySegments(options(3));
+        LocalNode receiver = cluster.followers().getFirst();
+        LocalNode leader = cluster.leader();
+        LocalNode other = cluster.followers().getLast();
+        // Its log is far behind, and the leader knows where it ended.
+        receiver.stop();
+        long missedBytes = fill();
+        Buyers buyers = startBuyers();
+        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
+        receiver.start();
+
+        await("some segments", () -> bytesIn(receiver, "log.incoming") > 8 << 20);
+        buyers.awaitMoreSales();
+        receiver.restart();
+        MatchResult resumed = awaitLine(LOG_COPY, receiver, 1);
+        assertThat(resumed.group(1)).isEqualTo(other.id());
+        assertThat(Long.parseLong(resumed.group(2)))
+                .as("missing bytes")
+                .isLessThan(Long.parseLong(resumed.group(3)) - (2 << 20));
+        long sentBefore = sentToPeers(leader);
+        slow.mend();
+
+        receiver.awaitReady();
+        assertThat(Long.parseLong(healing(receiver, "segmentsCopied"))).isGreaterThan(30);
+        assertThat(sentToPeers(leader) - sentBefore).as("what the leader sent").isLessThan(missedBytes / 2);
+        // It must be a voter like any other.
+        other.kill();
+        buyers.awaitMoreSales();
+        auditWithFiller(buyers);
+        assertThat(healing(receiver, "rebuiltSidecars")).isEqualTo("0");
+    }
+
+    @Test
+    void whenItsSourceDiesAVoterTakesEntriesAgainSinceCommitsNeedIt() {
+        startWithManySegments(options(3));
+        fill();
+        LocalNode receiver = cluster.followers().getFirst();
+        Buyers buyers = startBuyers();
+        receiver.kill();
+        receiver.wipe();
+        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
+        receiver.start();
+        receiver.await(
+                "counting again",
+                status -> "catching_up".equals(status.details().get("standing")));
+        await("some segments", () -> bytesIn(receiver, "log.incoming") > 4 << 20);
+
+        cluster.node(awaitLine(LOG_COPY, receiver, 1).group(1)).kill();
+        slow.mend();
+
+        buyers.awaitMoreSales();
+        receiver.awaitReady();
+        assertThat(healing(receiver, "segmentsCopied")).isEqualTo("0");
+        auditWithFiller(buyers);
+    }
+
+    @Test
+    void anEmptyVoterThatHasCopiedSegmentsCountsForNothingUntilABarrierConfirmsIt() {
+        startWithManySegments(options(3));
+        fill();
+        LocalNode receiver = cluster.followers().getFirst();
+        receiver.kill();
+        receiver.wipe();
+        // So slow that its new runtime is still unknown to the others when they are gone.
+        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
+        receiver.start();
+        await("the segments to be in place", () -> receiver.output().contains("The copied segments are in the log"));
+        cluster.allBut(receiver).forEach(LocalNode::kill);
+        slow.mend();
+
+        receiver.restart();
+        NodeStatus status =
+                receiver.await("started", started -> started.details().containsKey("lastIndex"));
+        assertThat(status.details().get("standing")).isEqualTo("lost_data");
+        assertThat(status.head().value()).isGreaterThan(FILLER_EVENTS / 2);
+        assertThat(status.members()).hasSize(3);
+        assertThat(at(receiver).tryReadOnce(Selection.count(Query.ALL), Consistency.ANY))
+                .isEmpty();
+
+        cluster.startAll();
+        cluster.awaitReady();
+        assertThat(logOfEveryNode()).hasSize(FILLER_EVENTS);
+    }
+
+    @Test
+    void aReadReplicaLeavesASourceThatIsDamagedAndOneThatDies() throws IOException {
+        startWithManySegments(options(5).replicas(1));
+        fill();
+        LocalNode replica = cluster.replicas().getFirst();
+        Buyers buyers = startBuyers();
+        replica.kill();
+        replica.wipe();
+        FaultyNetwork.Trouble slow = slowDown(replica, 40);
+        replica.start();
+
+        LocalNode damaged = cluster.node(awaitLine(LOG_COPY, replica, 1).group(1));
+        for (File segment : filesIn(damaged, "log")
+                .filter(file -> file.getName().endsWith(".log"))
+                .sorted()
+                .limit(40)
+                .toList()) damage(segment);
+        cluster.node(awaitLine(LOG_COPY, replica, 2).group(1)).kill();
+        awaitLine(LOG_COPY, replica, 3);
+        slow.mend();
+
+        replica.awaitReady();
+        assertThat(healing(replica, "reports")).contains("copied from " + damaged.id() + " is damaged");
+        assertThat(Long.parseLong(healing(replica, "segmentsCopied"))).isGreaterThan(30);
+        auditWithFiller(buyers);
+    }
+
+    private void startWithManySegments(ClusterOptions options) {
+        start(options.customise(spec -> behindAProxy(spec).plusArguments("--segment-mib", "1")));
+    }
+
+    /** Appends enough for a copy to be worth while, in many entries. Returns about how many bytes that takes. */
+    private long fill() {
+        KestrelClient client = client();
+        Event poster = Event.of("Poster", "wall").withData(Data.wrap(new byte[400]));
+        List<Event> posters = Collections.nCopies(100, poster);
+        while (filler.size() < FILLER_EVENTS) {
+            long first = committed(client.append(Append.of(posters))).first().value();
+            for (int i = 0; i < posters.size(); i++) filler.put(Position.of(first + i), poster);
+        }
+        return 400L * FILLER_EVENTS;
+    }
+
+    private void auditWithFiller(Buyers buyers) {
+        buyers.close();
+        buyers.checkAgainst(logOfEveryNode(), filler);
+    }
+
+    private static long sentToPeers(LocalNode node) {
+        var tree = (Map<?, ?>) node.awaitReady().details().get("tree");
+        return Long.parseLong(String.valueOf(Objects.requireNonNull(tree).get("peerBytesSent")));
+    }
+
+    private static void damage(File file) throws IOException {
+        try (var open = new RandomAccessFile(file, "rw")) {
+            open.seek(open.length() / 2);
+            open.writeLong(0x1234_5678_9ABC_DEF0L);
+        }
+    }
+
+    private FaultyNetwork.Trouble slowDown(LocalNode node, int millisPerChunk) {
+        int index = node.spec().number() - 1;
+        return network.disturb((_, to) -> to == index, Link.delayed(millisPerChunk));
+    }
+
+    /** Counts from 1, in the output of the node's latest process. */
+    private static MatchResult awaitLine(Pattern line, LocalNode node, int number) {
+        await(
+                line + " in the output",
+                () -> line.matcher(node.output()).results().count() >= number);
+        return line.matcher(node.output()).results().toList().get(number - 1);
     }
 
     private void startWithAPast(ClusterOptions options) {
@@ -166,15 +330,13 @@ class CopiedFilesTest extends RealProcessTest {
     private FaultyNetwork.Trouble emptyBehindASlowLink(LocalNode node) {
         node.kill();
         node.wipe();
-        int index = node.spec().number() - 1;
-        FaultyNetwork.Trouble slow = network.disturb((_, to) -> to == index, Link.delayed(120));
+        FaultyNetwork.Trouble slow = slowDown(node, 120);
         node.start();
         return slow;
     }
 
     private static MatchResult awaitCopy(LocalNode node) {
-        await("a copy to begin", () -> INDEX_COPY.matcher(node.output()).find());
-        return INDEX_COPY.matcher(node.output()).results().findFirst().orElseThrow();
+        return awaitLine(INDEX_COPY, node, 1);
     }
 
     private String aSoldSeat() {

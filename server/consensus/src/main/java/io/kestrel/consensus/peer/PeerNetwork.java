@@ -52,7 +52,9 @@ public final class PeerNetwork implements AutoCloseable {
         /** Small calls that someone waits for. */
         CALLS,
         /** Repair, feeding replicas and anything else that is large. */
-        BULK
+        BULK,
+        /** Whole files, for a node that is far behind. */
+        FILES
     }
 
     /** Runs on the connection's own thread, in the order the requests were sent, and must not block. */

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
@@ -62,6 +63,7 @@ public final class Raft {
     private final AtomicReference<LogPoint> knownCommit = new AtomicReference<>(new LogPoint(0, 0));
     private volatile KnownVoters knownVoters;
     private volatile boolean stopping;
+    private volatile long fetchesAgainNanos = System.nanoTime();
 
     /**
      * Blocks while it reads the log's tail, and then serves peers.
@@ -287,6 +289,24 @@ public final class Raft {
         node.lockedIf(
                 () -> leads(term) && !voters().contains(guest),
                 () -> node.replicators().stopReplicator(EntryCodec.peer(guest)));
+    }
+
+    /** Blocks. JRaft only ever searches backwards for where a follower's log ends, so this has it start again from the end. */
+    void feedAnew(long term, String follower) {
+        PeerId peer = EntryCodec.peer(follower);
+        node.lockedIf(() -> leads(term) && node.replicators().contains(peer), () -> {
+            node.replicators().stopReplicator(peer);
+            node.replicators().addReplicator(peer);
+        });
+    }
+
+    /** Refuses the leader's entries for this long. */
+    public void pauseFetching(Duration time) {
+        fetchesAgainNanos = System.nanoTime() + time.toNanos();
+    }
+
+    boolean isFetchingPaused() {
+        return System.nanoTime() - fetchesAgainNanos < 0;
     }
 
     /** Blocks until the change has begun. */

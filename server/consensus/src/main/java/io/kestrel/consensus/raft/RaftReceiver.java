@@ -88,6 +88,7 @@ final class RaftReceiver {
     }
 
     private void onEntries(AppendEntriesRequest request, Answer answer) {
+        if (raft.isFetchingPaused()) throw Raft.unavailable("this follower is copying files");
         // JRaft's own limit on memory would also refuse the entry that a new leader needs in order to commit the rest.
         boolean applyingLags = raft.commitIndex() > raft.appliedIndex() && node.bytesInMemory() > MAX_UNAPPLIED_BYTES;
         if (applyingLags || !appending.tryLock()) throw Raft.unavailable("this follower is busy");

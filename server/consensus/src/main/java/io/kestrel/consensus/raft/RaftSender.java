@@ -21,7 +21,10 @@ import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +38,9 @@ final class RaftSender {
     final SendWindow window = new SendWindow();
 
     private final CatchUpRateLimiter pace = new CatchUpRateLimiter(System.nanoTime());
+    /** The process of each follower whose log has been found. */
+    private final Map<String, Long> locatedBoots = new ConcurrentHashMap<>();
+
     private final Raft raft;
     private final PeerNetwork network;
     private final AddressBook addresses;
@@ -110,6 +116,8 @@ final class RaftSender {
                 callback,
                 (from, response) -> {
                     RaftReply reply = new RaftReply(callback, response);
+                    if (count == 0 && response.getSuccess())
+                        skipCopiedEntries(term, peer, from, response.getLastLogIndex() - lastIndex);
                     if (response.getSuccess() && heldForPace(reply, lastIndex, bytes, sentNanos)) return;
                     List<RaftReply> passed = List.of(reply);
                     if (response.getSuccess() && lastIndex > raft.commitIndex()) {
@@ -122,6 +130,15 @@ final class RaftSender {
                     else release(passed);
                 });
         sending.set(false);
+    }
+
+    /**
+     * A follower that has copied segments starts again with far more than it was sent. This acts once for each process,
+     * since a long tail that must be replaced looks the same.
+     */
+    private void skipCopiedEntries(long term, String peer, Incarnation from, long unsentEntries) {
+        boolean isNew = !Objects.equals(locatedBoots.put(peer, from.boot()), from.boot());
+        if (isNew && unsentEntries > FAR_BEHIND) pool.execute(() -> raft.feedAnew(term, peer));
     }
 
     /** JRaft sends more for each reply that it gets. One about committed entries can wait without holding up any commit. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class SegmentScan {
     /** What was written to this file, if that is still remembered. Any other header counts as damage. */
     private @Nullable SegmentTable written;
 
+    private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
     private boolean chainIsInterrupted;
     private long position;
@@ -59,6 +61,16 @@ public final class SegmentScan {
             long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
             throws IOException {
         return new SegmentScan(segment, before).readThrough(lastIndex, directory, onBytesRead);
+    }
+
+    /** Scans a file that has just been written, and so through the page cache. {@code onRecord} hears of the intact records. */
+    public static SegmentScan ofCopy(
+            Path directory, Segment segment, ChainHead before, long lastIndex, Consumer<LogRecord> onRecord)
+            throws IOException {
+        var scan = new SegmentScan(segment, before);
+        scan.onRecord = onRecord;
+        scan.read(() -> ReadAhead.of(segment.file(directory), _ -> {}), lastIndex);
+        return scan;
     }
 
     /** Also holds the file against what the running log knows of it. Another log's is one long hole. */
@@ -113,11 +125,14 @@ public final class SegmentScan {
     }
 
     /** For a finished segment without holes. */
+    public byte[] toOffsetIndex() {
+        return table.toOffsetIndex(SegmentDigests.of(Objects.requireNonNull(chain)));
+    }
+
+    /** For a finished segment without holes. */
     public boolean matchesOffsetIndex(Path directory) throws IOException {
         try {
-            return Arrays.equals(
-                    table.toOffsetIndex(SegmentDigests.of(Objects.requireNonNull(chain))),
-                    Files.readAllBytes(segment.offsetIndex(directory)));
+            return Arrays.equals(toOffsetIndex(), Files.readAllBytes(segment.offsetIndex(directory)));
         } catch (IOException e) {
             if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
             throw e;
@@ -157,6 +172,7 @@ public final class SegmentScan {
         } else if (brokenAtIndex == 0 && !follows(record)) {
             brokenAtIndex = header.index();
         }
+        if (record != null && brokenAtIndex == 0) onRecord.accept(record);
         table.put(header, offset, record == null ? null : record.batch());
         chain = header.chain();
         position = chain.position();

@@ -13,6 +13,9 @@ public final class PeerServices {
     public static final int FILE_RANGE = PeerNetwork.FIRST_NODE_SERVICE + 10;
     public static final int INDEX_FILES = PeerNetwork.FIRST_NODE_SERVICE + 11;
     public static final int INDEX_DIGEST = PeerNetwork.FIRST_NODE_SERVICE + 12;
+    public static final int SEGMENT_FILES = PeerNetwork.FIRST_NODE_SERVICE + 13;
+    public static final int SERVES_WITH_ENTRY = PeerNetwork.FIRST_NODE_SERVICE + 14;
+    public static final int VOTERS = PeerNetwork.FIRST_NODE_SERVICE + 15;
     public static final int STATUS = PeerNetwork.FIRST_NODE_SERVICE + 16;
     public static final int FEED = PeerNetwork.FIRST_NODE_SERVICE + 32;
     public static final int RELAYED_APPEND = PeerNetwork.FIRST_NODE_SERVICE + 33;

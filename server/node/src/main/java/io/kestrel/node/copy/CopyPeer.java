@@ -1,64 +1,78 @@
 package io.kestrel.node.copy;
 
-import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Another voter's {@link FileService}. No call blocks. */
 record CopyPeer(Member member, PeerNetwork network) {
     /** A peer that is dead or frozen is noticed sooner, by the silence of its connection. */
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
 
-    /** The other voters. The leader comes last, since commits wait for it, and the rest in any order, to share the work. */
-    static List<CopyPeer> others(Consensus consensus, PeerNetwork network) {
-        String leader = consensus.leader() instanceof Member known ? known.id() : "";
-        List<CopyPeer> others = new ArrayList<>();
-        for (Member member : consensus.members()) {
-            if (member.voter() && !member.id().equals(network.self().id())) others.add(new CopyPeer(member, network));
-        }
-        Collections.shuffle(others);
-        others.sort(Comparator.comparing(peer -> peer.id().equals(leader)));
-        return others;
-    }
+    private static final Duration QUICK_LIMIT = Duration.ofSeconds(1);
 
     String id() {
         return member.id();
     }
 
     /** Fails unless its files reach that position. */
-    CompletableFuture<Listing> listIndex(long leastPosition) {
+    CompletableFuture<IndexListing> listIndex(long leastPosition) {
         return call(
                         PeerServices.INDEX_FILES,
                         new Encoder().number(leastPosition).toBytes())
-                .thenApply(Listing::decode);
+                .thenApply(IndexListing::decode);
     }
 
     CompletableFuture<Long> indexDigestAt(ChainHead head) {
-        return call(PeerServices.INDEX_DIGEST, Listing.encode(head)).thenApply(answer -> new Decoder(answer).number());
+        return call(PeerServices.INDEX_DIGEST, IndexListing.encode(head))
+                .thenApply(answer -> new Decoder(answer).number());
     }
 
-    FileSource filesOf(Listing listing) {
+    CompletableFuture<List<Member>> voters() {
+        return ask(PeerServices.VOTERS, new byte[0]).thenApply(answer -> {
+            List<Member> voters = new ArrayList<>();
+            for (var in = new Decoder(answer); in.hasMore(); ) voters.add(in.member());
+            return voters;
+        });
+    }
+
+    /** Fails unless it has that entry. Null if no finished segment follows it. */
+    CompletableFuture<@Nullable SegmentListing> listSegmentsAfter(Fingerprint tip) {
+        return call(PeerServices.SEGMENT_FILES, SegmentListing.encode(tip))
+                .<@Nullable SegmentListing>thenApply(
+                        answer -> answer.length == 0 ? null : SegmentListing.decode(answer));
+    }
+
+    CompletableFuture<Boolean> servesWith(Fingerprint entry) {
+        return ask(PeerServices.SERVES_WITH_ENTRY, SegmentListing.encode(entry))
+                .thenApply(answer -> new Decoder(answer).flag());
+    }
+
+    FileSource filesIn(String folder) {
         return (name, offset, length) -> call(
                 PeerServices.FILE_RANGE,
                 new Encoder()
-                        .text(listing.folder())
+                        .text(folder)
                         .text(name)
                         .number(offset)
                         .number(length)
                         .toBytes());
     }
 
+    private CompletableFuture<byte[]> ask(int service, byte[] request) {
+        return network.call(member.peerAddress(), service, request, QUICK_LIMIT);
+    }
+
     private CompletableFuture<byte[]> call(int service, byte[] request) {
-        return network.call(member.peerAddress(), PeerNetwork.Lane.BULK, service, request, ANSWER_LIMIT);
+        return network.call(member.peerAddress(), PeerNetwork.Lane.FILES, service, request, ANSWER_LIMIT);
     }
 }

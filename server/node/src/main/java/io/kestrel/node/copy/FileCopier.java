@@ -26,12 +26,12 @@ final class FileCopier {
 
     private final FileSource source;
     private final Path folder;
-    private final CopyProgress progress;
+    private final CopyAttempt attempt;
 
-    FileCopier(FileSource source, Path folder, CopyProgress progress) {
+    FileCopier(FileSource source, CopyAttempt attempt) {
         this.source = source;
-        this.folder = folder;
-        this.progress = progress;
+        this.folder = attempt.staging();
+        this.attempt = attempt;
     }
 
     /** Makes the folder, and deletes all in it but these files and their beginnings. Returns how many bytes are missing. */
@@ -61,12 +61,12 @@ final class FileCopier {
             for (long asked = written, synced = written; written < file.bytes(); ) {
                 for (; coming.size() < CHUNKS_IN_FLIGHT && asked < file.bytes(); asked += CHUNK_BYTES)
                     coming.add(source.read(file.name(), asked, chunkAt(asked, file)));
-                byte[] chunk = progress.await(coming.remove());
+                byte[] chunk = attempt.await(coming.remove());
                 if (chunk.length != chunkAt(written, file))
                     throw new CopyFailedException(file.name() + " is not as long as it was listed");
                 Disk.write(channel, written, chunk);
                 written += chunk.length;
-                progress.onCopied(chunk.length);
+                attempt.onCopied(chunk.length);
                 if (written - synced < BYTES_PER_SYNC) continue;
                 channel.force(false);
                 synced = written;
@@ -78,7 +78,7 @@ final class FileCopier {
 
     private boolean isWhole(ListedFile file) throws IOException {
         Path path = folder.resolve(file.name());
-        return Files.isRegularFile(path) && ListedFile.of(path).equals(file);
+        return Files.isRegularFile(path) && file.isLike(ListedFile.of(path));
     }
 
     private static int chunkAt(long offset, ListedFile file) {

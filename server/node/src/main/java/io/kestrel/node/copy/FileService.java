@@ -1,12 +1,17 @@
 package io.kestrel.node.copy;
 
+import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.index.EventIndex;
+import io.kestrel.log.FinishedSegment;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PageCache;
+import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
@@ -15,9 +20,13 @@ import io.kestrel.node.work.Unavailable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,9 +36,12 @@ import org.slf4j.LoggerFactory;
 /** A voter's side of a copy: it gives its files, or its word on another voter's. It offers neither unless it is ready. */
 public final class FileService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileService.class);
-    private static final int THREADS = 2;
+    private static final int READING_THREADS = 4;
     private static final int MOST_QUEUED = 64;
     private static final int MOST_RANGE_BYTES = 1 << 20;
+    /** A copy that has to be given up loses no more than this many. */
+    private static final int MOST_SEGMENTS = 512;
+
     private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A source's files lag its log by a few memtables. This bounds what a question about a digest can cost. */
@@ -39,35 +51,51 @@ public final class FileService implements AutoCloseable {
         byte[] to(byte[] request) throws IOException;
     }
 
+    private final Path logFolder;
     private final LocalState state;
+    private final Consensus consensus;
     private final IndexExports exports;
     private final Loop tidying;
-    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            10,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MOST_QUEUED),
-            Thread.ofPlatform().name("kestrel-files-", 0).daemon().factory());
+    private final ThreadPoolExecutor reading = newPool("kestrel-files-", READING_THREADS);
+    /** Apart, so that its answers do not wait for the disk behind ranges of files. */
+    private final ThreadPoolExecutor answering = newPool("kestrel-files-witness-", 1);
 
-    public FileService(Path dataFolder, LocalState state, PeerNetwork network, Consumer<Throwable> onFatal) {
+    public FileService(
+            Path dataFolder, LocalState state, Consensus consensus, PeerNetwork network, Consumer<Throwable> onFatal) {
         this.state = state;
         exports = new IndexExports(dataFolder.resolve("index.exports"));
-        threads.allowCoreThreadTimeOut(true);
-        serve(network, PeerServices.INDEX_FILES, this::listIndex);
-        serve(network, PeerServices.INDEX_DIGEST, this::indexDigest);
-        serve(network, PeerServices.FILE_RANGE, this::range);
+        this.consensus = consensus;
+        logFolder = dataFolder.resolve("log");
+        serve(network, PeerServices.VOTERS, answering, _ -> voters());
+        serve(network, PeerServices.SERVES_WITH_ENTRY, answering, this::servesWith);
+        serve(network, PeerServices.SEGMENT_FILES, reading, this::listSegments);
+        serve(network, PeerServices.INDEX_FILES, reading, this::listIndex);
+        serve(network, PeerServices.INDEX_DIGEST, reading, this::indexDigest);
+        serve(network, PeerServices.FILE_RANGE, reading, this::range);
         tidying = new Loop("index-exports", this::tidy, onFatal);
         tidying.start();
     }
 
     @Override
     public void close() {
-        threads.shutdown();
+        reading.shutdown();
+        answering.shutdown();
         tidying.close();
     }
 
-    private void serve(PeerNetwork network, int service, Answer answer) {
+    private static ThreadPoolExecutor newPool(String name, int threads) {
+        var pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                10,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MOST_QUEUED),
+                Thread.ofPlatform().name(name, 0).daemon().factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    private static void serve(PeerNetwork network, int service, Executor threads, Answer answer) {
         network.serve(
                 service,
                 request -> CompletableFuture.supplyAsync(
@@ -81,6 +109,44 @@ public final class FileService implements AutoCloseable {
                         threads));
     }
 
+    private byte[] voters() {
+        if (!state.readiness().isReady()) throw Unavailable.notReady();
+        var out = new Encoder();
+        consensus.members().stream().filter(Member::voter).forEach(out::member);
+        return out.toBytes();
+    }
+
+    private byte[] servesWith(byte[] request) {
+        boolean serves = state.readiness().isReady()
+                && consensus.waitingFor() == null
+                && state.log().hasRoom();
+        return new Encoder()
+                .flag(serves && hasCommitted(SegmentListing.decodeFingerprint(request)))
+                .toBytes();
+    }
+
+    private boolean hasCommitted(Fingerprint entry) {
+        return entry.index() >= 0
+                && entry.index() <= consensus.durableIndex()
+                && state.log()
+                        .repair()
+                        .readableFingerprint(entry.index())
+                        .filter(entry::equals)
+                        .isPresent();
+    }
+
+    private byte[] listSegments(byte[] request) throws IOException {
+        Fingerprint tip = SegmentListing.decodeFingerprint(request);
+        if (!state.readiness().isReady()) throw Unavailable.notReady();
+        if (!hasCommitted(tip)) throw new CopyFailedException("it has not committed that entry");
+        List<SegmentListing.Item> items = new ArrayList<>();
+        for (FinishedSegment finished :
+                state.log().finishedSegments(tip.index(), consensus.durableIndex(), MOST_SEGMENTS))
+            items.add(new SegmentListing.Item(
+                    finished, Files.size(finished.segment().file(logFolder))));
+        return items.isEmpty() ? new byte[0] : new SegmentListing(items).encode();
+    }
+
     private byte[] listIndex(byte[] request) throws IOException {
         EventIndex index = readyIndex();
         if (index.flushedThrough() < new Decoder(request).number())
@@ -89,7 +155,7 @@ public final class FileService implements AutoCloseable {
     }
 
     private byte[] indexDigest(byte[] request) {
-        ChainHead head = Listing.decodeHead(request);
+        ChainHead head = IndexListing.decodeHead(request);
         EventIndex index = readyIndex();
         if (head.position() < Math.max(0, index.head().position() - MOST_EVENTS_UNDONE))
             throw new CopyFailedException("that position is too long ago");
@@ -100,13 +166,17 @@ public final class FileService implements AutoCloseable {
 
     private byte[] range(byte[] request) throws IOException {
         var in = new Decoder(request);
-        Path file = exports.use(in.text()).resolve(ListedFile.requireName(in.text()));
+        String folder = in.text();
+        boolean isSegment = folder.equals(SegmentListing.FOLDER);
+        Path file = (isSegment ? logFolder : exports.use(folder)).resolve(ListedFile.requireName(in.text()));
         long offset = in.number();
         long length = in.number();
         if (offset < 0 || length < 0 || length > MOST_RANGE_BYTES) throw new MalformedException("that is no range");
         byte[] bytes = new byte[(int) length];
         try (var channel = FileChannel.open(file)) {
             if (Disk.read(channel, offset, bytes, 0) < length) throw new CopyFailedException("the file is shorter");
+            // Terabytes of old events would push the index out of memory.
+            if (isSegment && offset + length == channel.size()) PageCache.forget(file);
         }
         return bytes;
     }

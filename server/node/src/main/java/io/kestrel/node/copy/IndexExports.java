@@ -29,7 +29,7 @@ final class IndexExports {
         this.root = root;
     }
 
-    synchronized Listing add(EventIndex index) throws IOException {
+    synchronized IndexListing add(EventIndex index) throws IOException {
         if (lastUsedNanos.size() >= MOST) throw new CopyFailedException("too many nodes are copying its index");
         String name = UUID.randomUUID().toString();
         Path folder = Files.createDirectories(root).resolve(name);
@@ -40,7 +40,7 @@ final class IndexExports {
             for (Path path : paths.sorted().toList()) files.add(ListedFile.of(path));
         }
         lastUsedNanos.put(name, System.nanoTime());
-        return new Listing(name, end, files);
+        return new IndexListing(name, end, files);
     }
 
     Path use(String name) {

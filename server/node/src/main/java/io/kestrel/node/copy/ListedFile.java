@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
  * @param endChecksum of its last bytes. It tells files of one name apart, so that a copy can resume. It proves nothing.
  */
 record ListedFile(String name, long bytes, int endChecksum) {
+    /** In place of a checksum, if the name and the size say enough. */
+    static final int ANY_END = 0;
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
     private static final int END_BYTES = 4096;
 
@@ -37,6 +40,10 @@ record ListedFile(String name, long bytes, int endChecksum) {
             Disk.read(channel, size - end.length, end, 0);
             return new ListedFile(String.valueOf(file.getFileName()), size, Bytes.checksum(end, 0, end.length));
         }
+    }
+
+    boolean isLike(ListedFile found) {
+        return bytes == found.bytes && (endChecksum == ANY_END || endChecksum == found.endChecksum);
     }
 
     /** What it is called until it is whole. */

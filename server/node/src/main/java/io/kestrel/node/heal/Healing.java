@@ -136,6 +136,7 @@ public final class Healing implements AutoCloseable {
         details.put("repairedEntries", incidents.repairedEntries.get());
         details.put("rebuiltSidecars", log.repair().rebuiltOffsetIndexes());
         details.put("suffixesSetAside", incidents.suffixesSetAside.get());
+        details.put("segmentsCopied", incidents.segmentsCopied.get());
         details.put("indexesCopied", incidents.indexesCopied.get());
         details.put("scrubPasses", incidents.scrubPasses.get());
         details.put("scrubbedBytes", incidents.scrubbedBytes.get());

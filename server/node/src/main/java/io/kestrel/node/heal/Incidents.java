@@ -14,6 +14,7 @@ public final class Incidents {
 
     final AtomicLong repairedEntries = new AtomicLong();
     final AtomicLong suffixesSetAside = new AtomicLong();
+    final AtomicLong segmentsCopied = new AtomicLong();
     final AtomicLong indexesCopied = new AtomicLong();
     final AtomicLong scrubPasses = new AtomicLong();
     final AtomicLong scrubbedBytes = new AtomicLong();
@@ -21,6 +22,10 @@ public final class Incidents {
 
     public void suffixSetAside() {
         suffixesSetAside.incrementAndGet();
+    }
+
+    public void segmentsCopied(int count) {
+        segmentsCopied.addAndGet(count);
     }
 
     public void indexCopied() {

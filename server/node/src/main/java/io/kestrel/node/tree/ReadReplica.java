@@ -12,6 +12,7 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.heal.Resync;
 import io.kestrel.node.work.Unavailable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -97,6 +98,11 @@ public final class ReadReplica implements Consensus {
     @Override
     public long durableIndex() {
         return log.lastIndex();
+    }
+
+    @Override
+    public void pauseFetching(Duration time) {
+        if (running instanceof Running parts) parts.follower.slowDownFor(time);
     }
 
     @Override

@@ -32,6 +32,9 @@ final class ReplicaFetcher implements AutoCloseable {
     private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long AWAIT_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** Often enough to keep its place in the tree. */
+    private static final long TRICKLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final PeerNetwork network;
     private final ReplicaLog tail;
     private final TreePosition place;
@@ -43,6 +46,7 @@ final class ReplicaFetcher implements AutoCloseable {
     private final AtomicBoolean askingForHead = new AtomicBoolean();
     private volatile CompletableFuture<FeedResponse> awaited = new CompletableFuture<>();
     private volatile @Nullable ChainHead verified;
+    private volatile long fullSpeedNanos = System.nanoTime();
     private long reportedNanos = System.nanoTime() - REPORT_NANOS;
 
     ReplicaFetcher(
@@ -73,6 +77,10 @@ final class ReplicaFetcher implements AutoCloseable {
                 && !head.isBefore(fresh.position(), fresh.timestampMillis());
     }
 
+    void slowDownFor(Duration time) {
+        fullSpeedNanos = System.nanoTime() + time.toNanos();
+    }
+
     void onPlaceChanged() {
         awaited.cancel(false);
         loop.wake();
@@ -100,6 +108,7 @@ final class ReplicaFetcher implements AutoCloseable {
         if (!take(parent, answer)) return Loop.AGAIN;
         place.hear(answer);
         feeder.onApplied(tail.tip().index());
+        if (System.nanoTime() - fullSpeedNanos < 0) return TRICKLE_NANOS;
         // Only the top of the tree waits. Lower down, waiting would add lag and save nothing.
         boolean paced = parent.voter() && tail.tip().index() >= answer.tip().index();
         return paced ? Math.max(Loop.AGAIN, askedNanos + paceNanos - System.nanoTime()) : Loop.AGAIN;

@@ -9,15 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The files that a source offers.
+ * The files of an index that a source offers.
  *
  * @param folder the source's name for where they lie
  * @param end how far the source says that they reach
  */
-record Listing(String folder, ChainHead end, List<ListedFile> files) {
-    long bytes() {
-        return files.stream().mapToLong(ListedFile::bytes).sum();
-    }
+record IndexListing(String folder, ChainHead end, List<ListedFile> files) {
 
     byte[] encode() {
         Encoder out = new Encoder().text(folder).bytes(encode(end)).number(files.size());
@@ -25,13 +22,13 @@ record Listing(String folder, ChainHead end, List<ListedFile> files) {
         return out.toBytes();
     }
 
-    static Listing decode(byte[] bytes) {
+    static IndexListing decode(byte[] bytes) {
         var in = new Decoder(bytes);
         String folder = in.text();
         ChainHead end = decodeHead(in.bytes());
         List<ListedFile> files = new ArrayList<>();
         for (long left = in.number(); left > 0; left--) files.add(ListedFile.readFrom(in));
-        return new Listing(folder, end, files);
+        return new IndexListing(folder, end, files);
     }
 
     static byte[] encode(ChainHead head) {

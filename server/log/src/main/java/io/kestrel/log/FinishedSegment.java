@@ -1,0 +1,51 @@
+package io.kestrel.log;
+
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PageCache;
+import io.kestrel.log.segment.LogRecord;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentScan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
+/** A segment file that takes no more entries: the entry that it follows, and its last. */
+public record FinishedSegment(Fingerprint before, Fingerprint last) {
+    public Segment segment() {
+        return Segment.after(before);
+    }
+
+    /**
+     * Reads the file, and says whether it leads from the one entry to the other, with every checksum and hash right. If so,
+     * it cuts off whatever follows, and writes the offset index. If {@code last} is the cluster's, so is every event in it.
+     *
+     * @param onEntry hears of the intact entries in order, and may throw to end this
+     */
+    public boolean verifyIn(Path directory, Consumer<LogEntry> onEntry) throws IOException {
+        var latest = new AtomicReference<RecordHeader>();
+        SegmentScan scan =
+                SegmentScan.ofCopy(directory, segment(), before.chain(), last.index(), (LogRecord record) -> {
+                    latest.set(record.header());
+                    onEntry.accept(record.entry());
+                });
+        if (!scan.holes().isEmpty()
+                || scan.brokenAtIndex() != 0
+                || !(latest.get() instanceof RecordHeader header)
+                || !header.fingerprint().equals(last)) return false;
+        try (var file = Disk.openForWriting(segment().file(directory));
+                var offsets = Disk.openForWriting(segment().offsetIndex(directory))) {
+            // Should this become the log's last file, a record beyond the verified ones would count as an entry.
+            file.truncate(scan.table().entry(last.index()) + header.recordBytes())
+                    .force(true);
+            Disk.write(offsets.truncate(0), 0, scan.toOffsetIndex());
+            offsets.force(false);
+        }
+        // A node that catches up writes terabytes that nobody is about to read.
+        PageCache.forget(segment().file(directory));
+        return true;
+    }
+}

@@ -1,0 +1,99 @@
+package io.kestrel.node.copy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One try at copying from one source: where the files go, how far it has come, and whether it is still wanted. Thread-safe. */
+final class CopyAttempt {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyAttempt.class);
+
+    private final Path staging;
+    private final Consumer<CopyAttempt> onStep;
+    private final AtomicLong missingBytes = new AtomicLong();
+    private volatile @Nullable Supplier<String> doing;
+    private volatile @Nullable String cancelled;
+
+    /** @param onStep runs often, on several threads, and throws {@link CopyFailedException} to end the attempt */
+    CopyAttempt(Path staging, Consumer<CopyAttempt> onStep) {
+        this.staging = staging;
+        this.onStep = onStep;
+    }
+
+    Path staging() {
+        return staging;
+    }
+
+    /** Keeps what earlier attempts have fetched of these files, and returns what fetches the rest. */
+    FileCopier begin(String what, FileSource source, List<ListedFile> files) throws IOException {
+        var copier = new FileCopier(source, this);
+        long total = files.stream().mapToLong(ListedFile::bytes).sum();
+        missingBytes.set(copier.prepareFor(files));
+        // The log must be able to grow meanwhile.
+        if (Files.getFileStore(staging).getUsableSpace() < 2 * missingBytes.get())
+            throw new CopyFailedException("this disk has too little room for it");
+        LOG.info("Copying {}: {} of its {} bytes are missing here.", what, missingBytes, total);
+        doing = () -> String.format(
+                Locale.ROOT, "It has copied %,d of %,d bytes of %s.", total - missingBytes.get(), total, what);
+        return copier;
+    }
+
+    void onCopied(int bytes) {
+        missingBytes.addAndGet(-bytes);
+    }
+
+    void say(String sentence) {
+        doing = () -> sentence;
+    }
+
+    boolean hasBegun() {
+        return doing != null;
+    }
+
+    /** A sentence for an operator; null until it has begun. */
+    @Nullable
+    String doing() {
+        return doing instanceof Supplier<String> sentence ? sentence.get() : null;
+    }
+
+    void cancel(String reason) {
+        cancelled = reason;
+    }
+
+    /** @throws CopyFailedException if it is not */
+    void requireWanted() {
+        if (cancelled instanceof String reason) throw new CopyFailedException(reason);
+        onStep.accept(this);
+    }
+
+    /** @throws CopyFailedException if the call fails, or the attempt ends first */
+    <T extends @Nullable Object> T await(CompletableFuture<T> answer) {
+        while (true) {
+            requireWanted();
+            try {
+                return answer.get(50, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException notYet) {
+                // The call has a time limit of its own.
+            } catch (ExecutionException failure) {
+                throw new CopyFailedException(String.valueOf(
+                        Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new CopyFailedException("it was interrupted");
+            }
+        }
+    }
+}

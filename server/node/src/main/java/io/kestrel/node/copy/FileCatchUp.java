@@ -1,0 +1,210 @@
+package io.kestrel.node.copy;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.io.Disk;
+import io.kestrel.model.Member;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.heal.Incidents;
+import io.kestrel.node.read.FreshHead;
+import io.kestrel.node.read.ReadIndex;
+import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.Loop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a node that is not ready copies files, and from whom: first segments, then an index. That is only ever a
+ * short cut. Whenever it fails, the node goes on fetching entries and indexing them.
+ */
+public final class FileCatchUp implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileCatchUp.class);
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LAST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(16);
+    private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
+
+    /** A node that lacks fewer asks no voter for segments. */
+    private static final long LEAST_MISSING_EVENTS = 100_000;
+
+    /** Copying and checking an event's postings costs about this many times less than indexing it, but all must be copied. */
+    private static final int CHEAPER_BY = 4;
+
+    private interface Copy {
+        /** Returns false if there was nothing worth copying. */
+        boolean from(CopyPeer source, CopyAttempt attempt) throws IOException;
+    }
+
+    private enum Result {
+        COPIED,
+        NEEDLESS,
+        FAILED
+    }
+
+    private final NodeConfig config;
+    private final LocalState state;
+    private final Consensus consensus;
+    private final PeerNetwork network;
+    private final ReadIndex readIndex;
+    private final Incidents incidents;
+    private final Consumer<VerifiedSegments> restartWith;
+    private final IndexCopy indexCopy;
+    private final Path segmentStaging;
+    private final Path indexStaging;
+    private final Loop loop;
+    private volatile @Nullable CopyAttempt current;
+    private volatile boolean stopping;
+    private long retryNanos = FIRST_RETRY_NANOS;
+
+    /** @param restartWith asks for the node's runtime to be replaced by one that installs them, and does not block */
+    public FileCatchUp(
+            NodeConfig config,
+            LocalState state,
+            Consensus consensus,
+            PeerNetwork network,
+            ReadIndex readIndex,
+            Incidents incidents,
+            Consumer<VerifiedSegments> restartWith) {
+        this.config = config;
+        this.state = state;
+        this.consensus = consensus;
+        this.network = network;
+        this.readIndex = readIndex;
+        this.incidents = incidents;
+        this.restartWith = restartWith;
+        indexCopy = new IndexCopy(config.size().index(), state, incidents, () -> stopping);
+        segmentStaging = config.folder().resolve("log.incoming");
+        indexStaging = config.folder().resolve("index.incoming");
+        loop = new Loop("file-catch-up", this::turn, config.onFatal());
+    }
+
+    public void start() {
+        loop.start();
+    }
+
+    /** A sentence for an operator; null unless a copy is under way. */
+    public @Nullable String doing() {
+        return current instanceof CopyAttempt attempt ? attempt.doing() : null;
+    }
+
+    @Override
+    public void close() {
+        stopping = true;
+        loop.close();
+    }
+
+    private long turn() {
+        if (stopping) return Loop.UNTIL_SIGNALLED;
+        if (state.readiness().isReady() || !state.log().hasRoom()) {
+            List.of(segmentStaging, indexStaging).forEach(this::discard);
+            retryNanos = FIRST_RETRY_NANOS;
+            return 2 * LOOK_NANOS;
+        }
+        if (!(consensus.leader() instanceof Member leader)
+                || leader.id().equals(config.id())
+                || state.indexer().index() == null) return LOOK_NANOS;
+        // A read replica asks its parent, so a fleet that starts together troubles the voters only if it is far behind.
+        long head = orElse(readIndex.get(Caller.within(0, ASK_LIMIT)).thenApply(FreshHead::position), 0L);
+        boolean lacksSegments = head - state.log().head().position() >= LEAST_MISSING_EVENTS;
+        if (!lacksSegments && head < leastUsefulIndex()) return LOOK_NANOS;
+
+        // This node's own log may still be among the voters of long ago.
+        var voters = OtherVoters.among(orElse(new CopyPeer(leader, network).voters(), List.of()), leader, network);
+        Result result = lacksSegments ? copySegments(voters) : Result.NEEDLESS;
+
+        if (result == Result.NEEDLESS) discard(segmentStaging);
+        // The copy of an index waits for its log, and no segments are copied meanwhile. So they get a few tries first.
+        if (result == Result.NEEDLESS || (result == Result.FAILED && retryNanos == LAST_RETRY_NANOS))
+            result = copyIndex(voters, head);
+        if (result == Result.COPIED) return LOOK_NANOS;
+        long rest = retryNanos;
+        retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
+        return rest;
+    }
+
+    private Result copySegments(OtherVoters voters) {
+        return tryEach(voters, segmentStaging, _ -> requireUseful(), (source, attempt) -> {
+            VerifiedSegments segments =
+                    new SegmentCopy(config, state.log(), consensus, incidents, attempt).from(source, voters);
+            if (segments == null) return false;
+            // The files are the next runtime's from here on.
+            stopping = true;
+            restartWith.accept(segments);
+            return true;
+        });
+    }
+
+    private Result copyIndex(OtherVoters voters, long head) {
+        if (head < leastUsefulIndex()) return Result.NEEDLESS;
+        Consumer<CopyAttempt> onStep = attempt -> {
+            requireUseful();
+            // With no leader, this may be the node that has to lead, and for that it needs an index of its own log.
+            state.indexer()
+                    .awaitCopy(attempt.hasBegun()
+                            && consensus.leader() instanceof Member leader
+                            && !leader.id().equals(config.id()));
+        };
+        return tryEach(voters, indexStaging, onStep, (source, attempt) -> {
+            try {
+                indexCopy.from(source, voters, leastUsefulIndex(), attempt);
+                return true;
+            } finally {
+                state.indexer().awaitCopy(false);
+            }
+        });
+    }
+
+    /** The position that another index must reach. A memtable's worth is indexed sooner than it is asked for. */
+    private long leastUsefulIndex() {
+        long reached = state.indexer().reached();
+        long held = reached - config.size().log().origin().position();
+        return reached + Math.max(config.size().index().memtableBytes() / 64, held / (CHEAPER_BY - 1));
+    }
+
+    private Result tryEach(OtherVoters voters, Path staging, Consumer<CopyAttempt> onStep, Copy copy) {
+        // Nothing is used on one voter's word.
+        if (voters.peers().size() < 2) return Result.FAILED;
+        for (CopyPeer source : voters.peers()) {
+            var attempt = new CopyAttempt(staging, onStep);
+            current = attempt;
+            try {
+                return copy.from(source, attempt) ? Result.COPIED : Result.NEEDLESS;
+            } catch (IOException | RuntimeException failure) {
+                if (attempt.hasBegun()) LOG.info("Stopped copying from {}: {}", source.id(), failure.getMessage());
+                LOG.debug("The copy from {} failed", source.id(), failure);
+            } finally {
+                current = null;
+            }
+        }
+        return Result.FAILED;
+    }
+
+    private void requireUseful() {
+        if (stopping) throw new CopyFailedException("this node is stopping");
+        if (!state.log().hasRoom()) throw new CopyFailedException("this disk is full");
+        if (state.readiness().isReady()) throw new CopyFailedException("this node has caught up without it");
+    }
+
+    private static <T> T orElse(CompletableFuture<T> answer, T otherwise) {
+        return answer.exceptionally(_ -> otherwise)
+                .completeOnTimeout(otherwise, ASK_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private void discard(Path staging) {
+        try {
+            if (!stopping) Disk.deleteTree(staging);
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Cannot delete {}", staging, e);
+        }
+    }
+}

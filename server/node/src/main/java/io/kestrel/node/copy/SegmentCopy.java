@@ -1,0 +1,148 @@
+package io.kestrel.node.copy;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.heal.Incidents;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the finished segments that this node lacks from one voter, and verifies them against the hash chain of a majority.
+ *
+ * <p>The node goes on voting meanwhile, but takes no entries. No commit may wait for that. So several times a second a
+ * majority of the <em>other</em> voters must say that it serves, and has committed the copy's last entry. As soon as it does
+ * not, entries flow again, and the copy ends.
+ */
+final class SegmentCopy {
+    private static final long ASK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Entries flow again by themselves if this thread gets stuck. */
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    /** Fewer are fetched as entries in about the time that it takes to put files in place. */
+    private static final int LEAST_SEGMENTS = 8;
+
+    private static final long LEAST_BYTES = 32 << 20;
+    /** A segment's offsets are on the heap while it is read, and a small node's heap is sized for small segments. */
+    private static final int MOST_TIMES_OWN_SEGMENT = 8;
+
+    private final NodeConfig config;
+    private final SegmentLog log;
+    private final Consensus consensus;
+    private final Incidents incidents;
+    private final CopyAttempt attempt;
+    private final AtomicInteger format = new AtomicInteger(EntryFormat.OLDEST);
+
+    SegmentCopy(NodeConfig config, SegmentLog log, Consensus consensus, Incidents incidents, CopyAttempt attempt) {
+        this.config = config;
+        this.log = log;
+        this.consensus = consensus;
+        this.incidents = incidents;
+        this.attempt = attempt;
+    }
+
+    /** Null if what is missing is not worth a copy. */
+    @Nullable
+    VerifiedSegments from(CopyPeer source, OtherVoters voters) throws IOException {
+        Fingerprint tip = log.fingerprintAt(log.lastIndex());
+        SegmentListing listing = attempt.await(source.listSegmentsAfter(tip));
+        if (listing == null || !isWorthCopying(listing)) return null;
+        try {
+            requireBacking(listing.last(), voters);
+            return copy(source, listing, voters);
+        } catch (IOException | RuntimeException failure) {
+            consensus.pauseFetching(Duration.ZERO);
+            throw failure;
+        }
+    }
+
+    private boolean isWorthCopying(SegmentListing listing) {
+        long own = config.size().log().segmentBytes();
+        return listing.bytes() >= Math.max(LEAST_BYTES, LEAST_SEGMENTS * own)
+                && listing.items().stream().allMatch(item -> item.bytes() <= MOST_TIMES_OWN_SEGMENT * own);
+    }
+
+    private VerifiedSegments copy(CopyPeer source, SegmentListing listing, OtherVoters voters) throws IOException {
+        FileCopier copier = attempt.begin(
+                "the log of " + source.id(),
+                source.filesIn(SegmentListing.FOLDER),
+                listing.items().stream().map(SegmentListing.Item::file).toList());
+        List<LogEntry> controlEntries = new ArrayList<>();
+        // Closing the pool waits for its threads, so none outlives this attempt.
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                config.size().index().threads() + 1,
+                Thread.ofPlatform().name("kestrel-segment-copy-", 1).daemon().factory())) {
+            try {
+                var copies = listing.items().stream()
+                        .map(item -> CompletableFuture.supplyAsync(() -> copyOne(copier, item, source), pool))
+                        .toList();
+                long askedNanos = System.nanoTime();
+                for (var copy : copies) {
+                    for (; !copy.isDone(); LockSupport.parkNanos(POLL_NANOS)) {
+                        if (System.nanoTime() - askedNanos < ASK_EVERY_NANOS) continue;
+                        requireBacking(listing.last(), voters);
+                        askedNanos = System.nanoTime();
+                    }
+                    controlEntries.addAll(attempt.await(copy));
+                }
+            } catch (RuntimeException failure) {
+                consensus.pauseFetching(Duration.ZERO);
+                attempt.cancel(String.valueOf(failure.getMessage()));
+                throw failure;
+            }
+        }
+        Disk.syncDirectory(attempt.staging());
+        // The node stops counting for a moment while the files are put in place, so the others must not need it just
+        // now.
+        requireBacking(listing.last(), voters);
+        return new VerifiedSegments(
+                attempt.staging(),
+                listing.items().stream().map(SegmentListing.Item::segment).toList(),
+                controlEntries,
+                format.get());
+    }
+
+    /** Returns its entries that are no batches. */
+    private List<LogEntry> copyOne(FileCopier copier, SegmentListing.Item item, CopyPeer source) {
+        try {
+            attempt.requireWanted();
+            copier.copy(item.file());
+            List<LogEntry> controlEntries = new ArrayList<>();
+            boolean intact = item.segment().verifyIn(attempt.staging(), entry -> {
+                attempt.requireWanted();
+                format.accumulateAndGet(AgreedFormat.of(entry), Math::max);
+                if (entry.kind() != LogEntry.Kind.BATCH) controlEntries.add(entry);
+            });
+            if (intact) return controlEntries;
+            Files.delete(attempt.staging().resolve(item.file().name()));
+            incidents.report("The segment %s that was copied from %s is damaged, and is not used."
+                    .formatted(item.file().name(), source.id()));
+            throw new CopyFailedException("a segment failed the check");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void requireBacking(Fingerprint last, OtherVoters voters) {
+        if (!attempt.await(voters.majorityServesWith(last)))
+            throw new CopyFailedException("too few other voters say that they serve, and have committed its end");
+        consensus.pauseFetching(PAUSE);
+    }
+}

@@ -1,0 +1,60 @@
+package io.kestrel.node.copy;
+
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.log.FinishedSegment;
+import io.kestrel.log.batch.Fingerprint;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Consecutive segments that a source offers. Each begins where the one before ends, so the last entry vouches for all. */
+record SegmentListing(List<Item> items) {
+    /** The source's name for where they lie. */
+    static final String FOLDER = "log";
+
+    record Item(FinishedSegment segment, long bytes) {
+        /** Two voters' copies of a segment differ in a few bytes that mean nothing, and either will do. */
+        ListedFile file() {
+            return new ListedFile(segment.segment().file(Path.of("")).toString(), bytes, ListedFile.ANY_END);
+        }
+    }
+
+    Fingerprint last() {
+        return items.getLast().segment().last();
+    }
+
+    long bytes() {
+        return items.stream().mapToLong(Item::bytes).sum();
+    }
+
+    byte[] encode() {
+        Encoder out = new Encoder().bytes(encode(items.getFirst().segment().before()));
+        items.forEach(item -> out.bytes(encode(item.segment().last())).number(item.bytes()));
+        return out.toBytes();
+    }
+
+    static SegmentListing decode(byte[] bytes) {
+        var in = new Decoder(bytes);
+        List<Item> items = new ArrayList<>();
+        Fingerprint before = decodeFingerprint(in.bytes());
+        do {
+            Fingerprint last = decodeFingerprint(in.bytes());
+            if (last.index() <= before.index()) throw new MalformedException("a segment holds no entry");
+            items.add(new Item(new FinishedSegment(before, last), in.number()));
+            before = last;
+        } while (in.hasMore());
+        return new SegmentListing(items);
+    }
+
+    static byte[] encode(Fingerprint entry) {
+        return entry.writeTo(ByteBuffer.allocate(Fingerprint.BYTES)).array();
+    }
+
+    static Fingerprint decodeFingerprint(byte[] bytes) {
+        if (bytes.length != Fingerprint.BYTES) throw new MalformedException("that is no fingerprint");
+        return Fingerprint.readFrom(ByteBuffer.wrap(bytes));
+    }
+}

@@ -1,0 +1,61 @@
+package io.kestrel.node.copy;
+
+import io.kestrel.consensus.CopiedLog;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.FormatFile;
+import io.kestrel.log.FinishedSegment;
+import io.kestrel.log.SegmentAdoption;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.heal.Incidents;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Segments that have been copied and verified, and that a majority of the voters says are committed.
+ *
+ * @param controlEntries their entries that are no batches, in order
+ * @param format the newest entry format that they hold or agree on
+ */
+public record VerifiedSegments(
+        Path staging, List<FinishedSegment> segments, List<LogEntry> controlEntries, int format) {
+    private static final Logger LOG = LoggerFactory.getLogger(VerifiedSegments.class);
+
+    /** Nothing may be running on the data folder. May be repeated after a failure. */
+    public void install(NodeConfig config, Incidents incidents) {
+        FormatFile.inspect(config.folder(), config.peer().versions().newestFormat())
+                .raiseTo(format);
+        Path directory = config.folder().resolve("log");
+        try {
+            if (SegmentAdoption.adopt(directory, config.size().log(), staging, segments)) {
+                if (!config.tree().isReadReplica()) checkpoint(config, directory);
+                incidents.segmentsCopied(segments.size());
+                LOG.info(
+                        "The copied segments are in the log. They reach position {}.",
+                        segments.getLast().last().chain().position());
+            } else {
+                LOG.warn("The copied segments are not used, because this node's log does not lead up to them.");
+            }
+            Disk.deleteTree(staging);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot add the copied segments to " + directory, e);
+        }
+    }
+
+    private void checkpoint(NodeConfig config, Path directory) {
+        var copied = new CopiedLog(
+                segments.getFirst().before().index(), segments.getLast().last(), controlEntries);
+        try (SegmentLog log = SegmentLog.open(directory, config.size().log())) {
+            copied.checkpoint(DataFolder.inspect(config.folder(), config.peer().cluster(), config.id()), log);
+        } catch (DamagedLogException e) {
+            LOG.debug("Raft will read the copied segments itself, once the log has been repaired", e);
+        }
+    }
+}
