@@ -44,7 +44,7 @@ class CopiedFilesTest extends RealProcessTest {
     private static final int EVENTS = 600_000;
     private static final int FILLER_EVENTS = 160_000;
     private static final Pattern INDEX_COPY =
-            Pattern.compile("Copying the index of (\\w+):  (\\d+) of its (\\d+) bytes are missing");
+            Pattern.compile("Copying the index of (\\w+): (\\d+) of its (\\d+) bytes are missing");
 
     private static final Pattern LOG_COPY =
             Pattern.compile("Copying the log of (\\w+): (\\d+) of its (\\d+) bytes are missing");
