@@ -68,7 +68,10 @@ record CopyPeer(Member member, PeerNetwork network) {
                         .toBytes());
     }
 
-    private CompletableFuture<byte[]> ask(int service, byte[] request) {
+    /** A connection costs the voter two threads, and a whole fleet may have asked. */
+void hangUp() { network.hangUp(member.peerAddress(), PeerNetwork.Lane.FILES); }
+
+private CompletableFuture<byte[]> ask(int service, byte[] request) {
         return network.call(member.peerAddress(), service, request, QUICK_LIMIT);
     }
 

@@ -33,8 +33,8 @@ public final class FileCatchUp implements AutoCloseable {
     private static final long LAST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(16);
     private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
 
-    /** A node that lacks fewer asks no voter for segments. */
-    private static final long LEAST_MISSING_EVENTS = 100_000;
+    /** A node asks no voter for segments unless it lacks enough events of this size to fill one. */
+private static final int LARGE_EVENT_BYTES = 1024;
 
     /** Copying and checking an event's postings costs about this many times less than indexing it, but all must be copied. */
     private static final int CHEAPER_BY = 4;
@@ -114,11 +114,12 @@ public final class FileCatchUp implements AutoCloseable {
                 || state.indexer().index() == null) return LOOK_NANOS;
         // A read replica asks its parent, so a fleet that starts together troubles the voters only if it is far behind.
         long head = orElse(readIndex.get(Caller.within(0, ASK_LIMIT)).thenApply(FreshHead::position), 0L);
-        boolean lacksSegments = head - state.log().head().position() >= LEAST_MISSING_EVENTS;
+        boolean lacksSegments = head - state.log().head().position() > config.size().log().segmentBytes() / LARGE_EVENT_BYTES;
         if (!lacksSegments && head < leastUsefulIndex()) return LOOK_NANOS;
 
-        // This node's own log may still be among the voters of long ago.
-        var voters = OtherVoters.among(orElse(new CopyPeer(leader, network).voters(), List.of()), leader, network);
+        // A voter's own log may still be among the voters of long ago. A read replica hears of them from its parent.
+List<Member> members = config.tree().isReadReplica() ? consensus.members() : orElse(new CopyPeer(leader, network).voters(), List.of());
+var voters = OtherVoters.among(members, leader, network);
         Result result = lacksSegments ? copySegments(voters) : Result.NEEDLESS;
 
         if (result == Result.NEEDLESS) discard(segmentStaging);
@@ -183,6 +184,7 @@ public final class FileCatchUp implements AutoCloseable {
                 LOG.debug("The copy from {} failed", source.id(), failure);
             } finally {
                 current = null;
+source.hangUp();
             }
         }
         return Result.FAILED;

@@ -39,7 +39,7 @@ final class SegmentCopy {
     /** Fewer are fetched as entries in about the time that it takes to put files in place. */
     private static final int LEAST_SEGMENTS = 8;
 
-    private static final long LEAST_BYTES = 32 << 20;
+    private static final long LEAST_BYTES = 1 << 20;
     /** A segment's offsets are on the heap while it is read, and a small node's heap is sized for small segments. */
     private static final int MOST_TIMES_OWN_SEGMENT = 8;
 
