@@ -1,5 +1,6 @@
 package io.kestrel.node.copy;
 
+import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.io.Disk;
@@ -109,9 +110,7 @@ private static final int LARGE_EVENT_BYTES = 1024;
             retryNanos = FIRST_RETRY_NANOS;
             return 2 * LOOK_NANOS;
         }
-        if (!(consensus.leader() instanceof Member leader)
-                || leader.id().equals(config.id())
-                || state.indexer().index() == null) return LOOK_NANOS;
+        if (!(otherLeader() instanceof Member leader) || state.indexer().index() == null) return LOOK_NANOS;
         // A read replica asks its parent, so a fleet that starts together troubles the voters only if it is far behind.
         long head = orElse(readIndex.get(Caller.within(0, ASK_LIMIT)).thenApply(FreshHead::position), 0L);
         boolean lacksSegments = head - state.log().head().position() > config.size().log().segmentBytes() / LARGE_EVENT_BYTES;
@@ -132,7 +131,13 @@ var voters = OtherVoters.among(members, leader, network);
         return rest;
     }
 
-    private Result copySegments(OtherVoters voters) {
+    /** Null if there is none, or if it is this node. */
+private @Nullable Member otherLeader() {
+Member leader = consensus instanceof ReadReplica replica ? replica.leaderHeardOf() : consensus.leader();
+return leader == null || leader.id().equals(config.id()) ? null : leader;
+}
+
+private Result copySegments(OtherVoters voters) {
         return tryEach(voters, segmentStaging, _ -> requireUseful(), (source, attempt) -> {
             VerifiedSegments segments =
                     new SegmentCopy(config, state.log(), consensus, incidents, attempt).from(source, voters);
@@ -151,8 +156,7 @@ var voters = OtherVoters.among(members, leader, network);
             // With no leader, this may be the node that has to lead, and for that it needs an index of its own log.
             state.indexer()
                     .awaitCopy(attempt.hasBegun()
-                            && consensus.leader() instanceof Member leader
-                            && !leader.id().equals(config.id()));
+                            && otherLeader() != null);
         };
         return tryEach(voters, indexStaging, onStep, (source, attempt) -> {
             try {

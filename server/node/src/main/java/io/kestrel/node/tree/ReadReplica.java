@@ -121,7 +121,12 @@ public final class ReadReplica implements Consensus {
         return place.above() instanceof ClusterView clusterView && !isStale() ? clusterView.leader() : null;
     }
 
-    @Override
+    /** As its parent last told of it, even while this node is out of date. */
+public @Nullable Member leaderHeardOf() {
+return place.above() instanceof ClusterView clusterView ? clusterView.leader() : null;
+}
+
+@Override
     public @Nullable Member upstream() {
         return place.parent();
     }
