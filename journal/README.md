@@ -76,6 +76,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits
 - [subscriptions](subscriptions.md): one pass over each batch, for all who wait
 - [costly-queries](costly-queries.md): a long walk keeps its thread, and takes turns
+- [copying-files](copying-files.md): taking segments and an index from another voter, and whom to believe
 - [read-replicas](read-replicas.md): a tree that arranges itself
 - [small-nodes](small-nodes.md): staying within 200 MiB, and refusing work rather than dying of it
 

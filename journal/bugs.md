@@ -132,3 +132,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Status advised `vouch --all` beside a disk that its seal proved old, for which vouching is refused. `RejoinTest.aForgetfulNodeAndAStaleOneElectNobody`
 - Once the filter of all tags had given up, a tag that was never seen went to the files for every question. `LongLogTest`
 - `Outcome.Failed` showed the client's own key with a Declined that the store need not have recorded, so that key could still commit. `DecideTest.aKeyOfItsOwnIsNotShownWithADeclinedThatTheStoreNeedNotRecord`
+- `bench catchup` had every limit refused until the absent voter returned: its prepared folders were of the first entry format. No test.

@@ -1,5 +1,7 @@
 # Catching up stays in Raft, compressed and at a pace
 
+A node that is far behind now [copies files](copying-files.md) first. This is how it fetches the rest.
+
 ## The problem
 
 A voter that returns millions of events behind should take in a million a second, index included, and commits should hardly

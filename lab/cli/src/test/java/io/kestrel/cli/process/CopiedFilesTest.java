@@ -1,5 +1,6 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.model.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
@@ -215,10 +216,15 @@ class CopiedFilesTest extends RealProcessTest {
         LocalNode receiver = cluster.followers().getFirst();
         receiver.kill();
         receiver.wipe();
-        // So slow that its new runtime is still unknown to the others when they are gone.
+        
         FaultyNetwork.Trouble slow = slowDown(receiver, 40);
         receiver.start();
-        await("the segments to be in place", () -> receiver.output().contains("The copied segments are in the log"));
+        awaitLine(LOG_COPY, receiver, 1);
+// These lie between the copy and any barrier that could confirm it, and take the slow link several seconds.
+KestrelClient client = client();
+Event large = Event.of("Poster").withData(Data.wrap(new byte[Limits.DATA_BYTES]));
+for (int i = 0; i < 30; i++) committed(client.append(Append.of(large)));
+await("the segments to be in place", () -> receiver.output().contains("The copied segments are in the log"));
         cluster.allBut(receiver).forEach(LocalNode::kill);
         slow.mend();
 
@@ -233,7 +239,7 @@ class CopiedFilesTest extends RealProcessTest {
 
         cluster.startAll();
         cluster.awaitReady();
-        assertThat(logOfEveryNode()).hasSize(FILLER_EVENTS);
+        assertThat(logOfEveryNode()).hasSize(FILLER_EVENTS + 30);
     }
 
     @Test

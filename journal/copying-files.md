@@ -1,0 +1,60 @@
+# Catching up by files
+
+## The problem
+
+A node that lacks the whole log fetched it from the leader entry by entry, and indexed it again. [Half of that work](catching-up.md#on-one-machine) was the
+index, which the other voters already had. At 30 billion events that is 8 to 12 hours for a new voter, and 4.5 or more for a damaged index.
+[The guide](../docs/catching-up.md) says what happens now.
+
+## Whom to believe about an index
+
+The hash chain proves a segment. It says nothing of an index, and a checksum only proves that a file is as its writer left it. These were weighed by argument.
+
+| Check | Verdict |
+|---|---|
+| Compare two voters' files | They never have the same ones: flushes and merges follow the clock and a random choice. |
+| Look up samples from the log | It finds one missing posting in a billion by luck only. |
+| A second voter scans its own index | Hours of a busy voter's disk, and two indexes can share a fault of the code that flushes. |
+| **A sum of hashes, kept as the log is read** | Order and layout do not matter, and it is stored with each flush. A voter gives it for an earlier position by taking away the batches since. |
+
+Blocks also store counts of what came before them, which no posting covers. Each block adds a hash of its end and takes away one of its start, so a
+sound index sums to zero, and the check needs no memory. `CopiedIndexTest` changes thirteen single entries under valid checksums, and each is found.
+
+Not covered: a Bloom filter that was built wrongly and then given a right checksum. That needs a look-up of every name, and the node's own index has the same risk.
+In segments, the terms and the entries that are no batches have only their checksums, as they do in a repair.
+
+## Where segments enter a voter
+
+| Way | Verdict |
+|---|---|
+| Before consensus starts | The simplest. But the voter gives no floor for hours, and [the outages that floors ended](seal-and-floor.md) would be back. |
+| Into the running log | JRaft keeps its own idea of the last entry and of the membership. |
+| **Into a folder aside, and then a restart of the runtime** | Healing restarts it already. The rejoin rules see a slow follower, and then an ordinary restart, so they need no new case. |
+
+The price is in two places. Whatever has been copied but not put in place is no help when another voter dies, since a restart would then cost the voter its standing.
+And for the moment after that restart, until a barrier has committed, the death of a second voter of three stops commits until it returns.
+
+The leader had to learn one thing. JRaft searches for the end of a follower's log only backwards, and would have sent all that was copied once more.
+
+## Figures
+
+`bench catchup --empty`, one run each, with three voters and the load on one machine of 8 cores. Its disk copies the files at 250 to 300 MB/s. The time includes
+the start of the process, which took 9 to 12 s there before its first line.
+
+| | Seconds | Events/s | Share of a plain copy | p99 ms, before → during | Longest gap, ms |
+|---|--:|--:|--:|---|--:|
+| **30 million small events,** at 3,600 appends a second: entries | 47.2 | 644,000 | 0.35 | 11.6 → 36.8 | 50 |
+| Segments and the index | 31.0 | 979,000 | 0.54 | 11.0 → 41.2 | 61 |
+| **10 million full-size events,** at 12,000 a second: entries | 54.0 | 212,000 | 0.29 | → 145 | 66 |
+| The index alone | 40.5 | 275,000 | 0.43 | → 155 | 44 |
+| Segments and the index | 38.2 | 290,000 | 0.45 | → 195 | 80 |
+
+In the last three the warm-up was too short, so the p99 before the return was about a second and says nothing.
+The segments themselves arrived and were checked at the speed of the plain copy: 3.2 GB in 11 s, and 4.0 GB in 17 s. The index of 30 million took 10 s more.
+
+## Missed
+
+- **70% of a plain copy, and a p99 that at most doubles.** What is left is the start of the process, and the index, which is copied only after the segments. A copy has no pace, only a window of 512 KiB pieces.
+- Nothing was measured on separate machines, at the full rate, or beyond 30 million events.
+
+*Wrong guess.* That a read replica knows its leader. It hides that while it is out of date, so the ones that needed a copy most never began one.
