@@ -52,6 +52,11 @@ the start of the process, which took 9 to 12 s there before its first line.
 In the last three the warm-up was too short, so the p99 before the return was about a second and says nothing.
 The segments themselves arrived and were checked at the speed of the plain copy: 3.2 GB in 11 s, and 4.0 GB in 17 s. The index of 30 million took 10 s more.
 
+## Evidence
+
+`CopiedFilesTest` kills the receiver and the source half way, and damages the source, on real processes. With the check of the contents taken out, or the
+leader's new search, one of its tests fails. Fault runs copy too, since their segments are small: in three rounds 16 copies of segments and 3 of an index were put in place, and no promise was broken.
+
 ## Missed
 
 - **70% of a plain copy, and a p99 that at most doubles.** What is left is the start of the process, and the index, which is copied only after the segments. A copy has no pace, only a window of 512 KiB pieces.

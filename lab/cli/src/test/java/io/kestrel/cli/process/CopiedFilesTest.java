@@ -1,6 +1,5 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.model.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
@@ -20,6 +19,7 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Limits;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -216,15 +216,15 @@ class CopiedFilesTest extends RealProcessTest {
         LocalNode receiver = cluster.followers().getFirst();
         receiver.kill();
         receiver.wipe();
-        
+
         FaultyNetwork.Trouble slow = slowDown(receiver, 40);
         receiver.start();
         awaitLine(LOG_COPY, receiver, 1);
-// These lie between the copy and any barrier that could confirm it, and take the slow link several seconds.
-KestrelClient client = client();
-Event large = Event.of("Poster").withData(Data.wrap(new byte[Limits.DATA_BYTES]));
-for (int i = 0; i < 30; i++) committed(client.append(Append.of(large)));
-await("the segments to be in place", () -> receiver.output().contains("The copied segments are in the log"));
+        // These lie between the copy and any barrier that could confirm it, and take the slow link several seconds.
+        KestrelClient client = client();
+        Event large = Event.of("Poster").withData(Data.wrap(new byte[Limits.DATA_BYTES]));
+        for (int i = 0; i < 30; i++) committed(client.append(Append.of(large)));
+        await("the segments to be in place", () -> receiver.output().contains("The copied segments are in the log"));
         cluster.allBut(receiver).forEach(LocalNode::kill);
         slow.mend();
 

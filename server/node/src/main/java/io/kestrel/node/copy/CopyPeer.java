@@ -69,9 +69,11 @@ record CopyPeer(Member member, PeerNetwork network) {
     }
 
     /** A connection costs the voter two threads, and a whole fleet may have asked. */
-void hangUp() { network.hangUp(member.peerAddress(), PeerNetwork.Lane.FILES); }
+    void hangUp() {
+        network.hangUp(member.peerAddress(), PeerNetwork.Lane.FILES);
+    }
 
-private CompletableFuture<byte[]> ask(int service, byte[] request) {
+    private CompletableFuture<byte[]> ask(int service, byte[] request) {
         return network.call(member.peerAddress(), service, request, QUICK_LIMIT);
     }
 

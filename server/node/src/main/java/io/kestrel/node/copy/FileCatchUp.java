@@ -1,6 +1,5 @@
 package io.kestrel.node.copy;
 
-import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.io.Disk;
@@ -11,6 +10,7 @@ import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ public final class FileCatchUp implements AutoCloseable {
     private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
 
     /** A node asks no voter for segments unless it lacks enough events of this size to fill one. */
-private static final int LARGE_EVENT_BYTES = 1024;
+    private static final int LARGE_EVENT_BYTES = 1024;
 
     /** Copying and checking an event's postings costs about this many times less than indexing it, but all must be copied. */
     private static final int CHEAPER_BY = 4;
@@ -113,12 +113,15 @@ private static final int LARGE_EVENT_BYTES = 1024;
         if (!(otherLeader() instanceof Member leader) || state.indexer().index() == null) return LOOK_NANOS;
         // A read replica asks its parent, so a fleet that starts together troubles the voters only if it is far behind.
         long head = orElse(readIndex.get(Caller.within(0, ASK_LIMIT)).thenApply(FreshHead::position), 0L);
-        boolean lacksSegments = head - state.log().head().position() > config.size().log().segmentBytes() / LARGE_EVENT_BYTES;
+        boolean lacksSegments =
+                head - state.log().head().position() > config.size().log().segmentBytes() / LARGE_EVENT_BYTES;
         if (!lacksSegments && head < leastUsefulIndex()) return LOOK_NANOS;
 
         // A voter's own log may still be among the voters of long ago. A read replica hears of them from its parent.
-List<Member> members = config.tree().isReadReplica() ? consensus.members() : orElse(new CopyPeer(leader, network).voters(), List.of());
-var voters = OtherVoters.among(members, leader, network);
+        List<Member> members = config.tree().isReadReplica()
+                ? consensus.members()
+                : orElse(new CopyPeer(leader, network).voters(), List.of());
+        var voters = OtherVoters.among(members, leader, network);
         Result result = lacksSegments ? copySegments(voters) : Result.NEEDLESS;
 
         if (result == Result.NEEDLESS) discard(segmentStaging);
@@ -132,12 +135,12 @@ var voters = OtherVoters.among(members, leader, network);
     }
 
     /** Null if there is none, or if it is this node. */
-private @Nullable Member otherLeader() {
-Member leader = consensus instanceof ReadReplica replica ? replica.leaderHeardOf() : consensus.leader();
-return leader == null || leader.id().equals(config.id()) ? null : leader;
-}
+    private @Nullable Member otherLeader() {
+        Member leader = consensus instanceof ReadReplica replica ? replica.leaderHeardOf() : consensus.leader();
+        return leader == null || leader.id().equals(config.id()) ? null : leader;
+    }
 
-private Result copySegments(OtherVoters voters) {
+    private Result copySegments(OtherVoters voters) {
         return tryEach(voters, segmentStaging, _ -> requireUseful(), (source, attempt) -> {
             VerifiedSegments segments =
                     new SegmentCopy(config, state.log(), consensus, incidents, attempt).from(source, voters);
@@ -154,9 +157,7 @@ private Result copySegments(OtherVoters voters) {
         Consumer<CopyAttempt> onStep = attempt -> {
             requireUseful();
             // With no leader, this may be the node that has to lead, and for that it needs an index of its own log.
-            state.indexer()
-                    .awaitCopy(attempt.hasBegun()
-                            && otherLeader() != null);
+            state.indexer().awaitCopy(attempt.hasBegun() && otherLeader() != null);
         };
         return tryEach(voters, indexStaging, onStep, (source, attempt) -> {
             try {
@@ -188,7 +189,7 @@ private Result copySegments(OtherVoters voters) {
                 LOG.debug("The copy from {} failed", source.id(), failure);
             } finally {
                 current = null;
-source.hangUp();
+                source.hangUp();
             }
         }
         return Result.FAILED;

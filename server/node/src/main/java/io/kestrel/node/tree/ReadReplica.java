@@ -122,11 +122,11 @@ public final class ReadReplica implements Consensus {
     }
 
     /** As its parent last told of it, even while this node is out of date. */
-public @Nullable Member leaderHeardOf() {
-return place.above() instanceof ClusterView clusterView ? clusterView.leader() : null;
-}
+    public @Nullable Member leaderHeardOf() {
+        return place.above() instanceof ClusterView clusterView ? clusterView.leader() : null;
+    }
 
-@Override
+    @Override
     public @Nullable Member upstream() {
         return place.parent();
     }
