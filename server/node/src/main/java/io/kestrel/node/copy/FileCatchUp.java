@@ -177,7 +177,7 @@ public final class FileCatchUp implements AutoCloseable {
     }
 
     private Result tryEach(OtherVoters voters, Path staging, Consumer<CopyAttempt> onStep, Copy copy) {
-        // Nothing is used on one voter's word.
+        // A second voter must confirm whatever the first gives.
         if (voters.peers().size() < 2) return Result.FAILED;
         for (CopyPeer source : voters.peers()) {
             var attempt = new CopyAttempt(staging, onStep);
