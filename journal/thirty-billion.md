@@ -39,3 +39,21 @@ Eight threads read single events from 20,000 small segments in the page cache, t
 | **Outside it** | 252,000 and 268,000 | 17% |
 
 A repair may replace a file while a reader is opening it. So `forget` is counted, and a reader that it overlapped opens the file again.
+
+## The whole node
+
+`bench history --aged --events 1000000,50000000 --nodes 1 --warm-up 20`, one run each, on 8 cores shared with the driver. The model had about 88,000 segments, 5,900 to 6,300
+index files and 81 MiB of cache. The page cache was not capped. The limit on open files was 20,000, which lets 5,386 of the index's stay open. Every audit passed.
+
+| | Median ms | p99 ms | Slowdown | The node's µs an append | p99 after the kill | Ready |
+|---|---|---|---|---|---|---|
+| Scale 0.15, without the changes to open files, filters, absent tags and the lock | 5.7 → 19.0 | 47 → 273 | 5.8 | 284 | 15.0 s | 2.8 s |
+| **Scale 0.15, with them** | 5.8 → 7.2 | 63 → 28 | 0.44 | 220 | 7.7 s | 2.2 s |
+| Scale 0.25, with them | 8.7 → 149 | 35 → calls refused | Missed | 189 | Calls refused | 4.4 s |
+
+The 0.44 says little: the short log's p99 was unusually high in that run. The medians differ by a quarter. At scale 0.25 the cores were full, 51,587 calls had no answer, and
+the rate was just missed, where the short log carried it. The run was not profiled, so how much of that is the look-up of keys is not known.
+
+## Wrong on the way
+
+The scrubber first took a file's size through `Path.toFile`, which the fault run's file system does not have. Every node stopped, and the fault run found it before it was merged.
