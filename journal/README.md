@@ -95,6 +95,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 
 - [torture](torture.md): judging every answer against the final log
 - [late-answers](late-answers.md): where answers waited when the cores were full
+- [starved-cores](starved-cores.md): who gets the few commits of a starved leader
 - [bugs](bugs.md): each bug that a fault test found, and the test that keeps it away
 - [benchmark-driver](benchmark-driver.md): holding a stated load on a stock that is selling out
 - [local-cluster](local-cluster.md): real processes on one machine, with no orphans

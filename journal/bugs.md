@@ -133,3 +133,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Once the filter of all tags had given up, a tag that was never seen went to the files for every question. `LongLogTest`
 - `Outcome.Failed` showed the client's own key with a Declined that the store need not have recorded, so that key could still commit. `DecideTest.aKeyOfItsOwnIsNotShownWithADeclinedThatTheStoreNeedNotRecord`
 - `bench catchup` had every limit refused until the absent voter returned: its prepared folders were of the first entry format. No test.
+- With a small window, 400 resolved appends queued for it, went stale and were resolved again, and no other client could overtake them. `CommitPathTest.behindAFullWindowAModestClientOvertakesAnothersBacklog`
+- Hundreds of HTTP connections, each too modest to be shed, kept the pool's queue standing at the deadline. `FairPoolTest.workThatHasWaitedMostOfItsTimeIsRefusedWhileMoreArrives`, `LoadShedderTest.onlyInAnOverloadIsAnEighthOfItsTimeTooLongForModestWork`
+- They also left a gRPC connection one append a second, so nothing committed through a follower. `FairPoolTest.aConnectionWithABacklogGetsMoreThanOneWithASingleRequest`
+- A leader that was elected again while it refused its old queue refused new appends too. Found by reading, after `LargeAppendsAcrossTermsTest` failed once; no test forces it.

@@ -41,7 +41,7 @@ An HTTP client's backlog waits in its own pool of connections, where the node ca
 stands is shed too. Only the target of 20 ms brought a recovery. Its price is that a large pool that is always busy gets refusals, and a fifth less done.
 
 **What went wrong.** On starved cores the fault run found that next to nothing committed over its busiest connections. In the pool a refusal used up its client's turn, what was served in order
-had no time left, and a forwarded append queued and was shed twice. Now a refusal costs no turn, begun work goes first, and a client that has fallen behind is served newest first.
+had no time left, and a forwarded append queued and was shed twice. Now a refusal costs no turn, begun work goes first, and what has waited too much of its time is refused. [More was needed](starved-cores.md).
 That was not enough: seed 532271250, beside a second cluster on 8 cores, still failed on that build, with 68 late answers and 3,775 calls that never settled.
 
 ## What made it collapse

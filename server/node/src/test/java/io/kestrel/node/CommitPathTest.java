@@ -17,6 +17,7 @@ import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -204,6 +205,19 @@ class CommitPathTest {
         assertThat(crowd.stream().map(CompletableFuture::join).filter(Committed.class::isInstance))
                 .hasSize(100);
         assertThat(node.events()).hasSize(101);
+    }
+
+    @Test
+    void behindAFullWindowAModestClientOvertakesAnothersBacklog() {
+        node.committingAtOnce().node.state().indexer().hold(true);
+        List<CompletableFuture<AppendResult>> backlog = new ArrayList<>();
+        for (int fan = 0; fan < 300; fan++) backlog.add(node.send(buy("seat:B" + fan, "fan:" + fan)));
+        var modest = node.store().append(Group.of(buy("seat:A1", "fan:ada")), Caller.within(2, Duration.ofMinutes(1)));
+
+        node.node.state().indexer().hold(false);
+
+        assertThat(((Committed) modest.join().getFirst()).first().value()).isLessThan(200);
+        backlog.forEach(CompletableFuture::join);
     }
 
     @Test

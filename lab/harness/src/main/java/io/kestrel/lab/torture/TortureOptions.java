@@ -32,7 +32,7 @@ public record TortureOptions(
     /** Up to this rate a node needs neither much memory nor the optimising compiler. */
     private static final int LIGHT_RATE = 3_000;
 
-    boolean isLight() {
+    public boolean isLight() {
         return rate <= LIGHT_RATE;
     }
 

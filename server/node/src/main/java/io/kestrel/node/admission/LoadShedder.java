@@ -46,8 +46,16 @@ public final class LoadShedder {
         return clockNanos;
     }
 
-    public long waitedNanos(long stamp) {
-        return clockNanos - stamp;
+    /**
+     * Whether work has waited too much of its time, however little its client asks: half, or in an overload an eighth. Hundreds of
+     * connections with one request each are all modest. Their queue would stand at the deadline, so that all that is served comes too
+     * late, and a connection that carries many requests would get one turn in all that time.
+     */
+    public boolean isTooLate(long stamp, long leftNanos) {
+        boolean late = waitedNanos(stamp) > (hasShedLately() ? leftNanos / 7 : leftNanos);
+        // A caller with a very short timeout is no sign of an overload.
+        if (late && waitedNanos(stamp) > 4 * targetNanos) lastShedNanos = clockNanos;
+        return late;
     }
 
     /** @param othersWaiting of the same client. One with few is not the cause, and would just send them again. */
@@ -58,9 +66,17 @@ public final class LoadShedder {
             return false;
         }
         boolean overloaded = waitedNanos > BURST_NANOS
-                || clockNanos - lastShedNanos < BURST_NANOS
+                || hasShedLately()
                 || (shedsStandingQueue && clockNanos - lastShortWaitNanos > BURST_NANOS);
         if (overloaded) lastShedNanos = clockNanos;
         return overloaded;
+    }
+
+    private long waitedNanos(long stamp) {
+        return clockNanos - stamp;
+    }
+
+    private boolean hasShedLately() {
+        return clockNanos - lastShedNanos < BURST_NANOS;
     }
 }

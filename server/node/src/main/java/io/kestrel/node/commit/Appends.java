@@ -65,6 +65,7 @@ public final class Appends implements AutoCloseable {
                 state.indexed(),
                 clock,
                 answers,
+                this::tryToCatchUp,
                 this::resolveAgain,
                 workers.deadlines(),
                 workers.onFatal());
@@ -154,6 +155,10 @@ public final class Appends implements AutoCloseable {
             else turns.admit(pending, largeAppends::pass);
         }
         return pending.answer;
+    }
+
+    private boolean tryToCatchUp(PendingAppend pending) {
+        return resolver.tryToCatchUp(pending);
     }
 
     private void resolveAgain(PendingAppend pending) {

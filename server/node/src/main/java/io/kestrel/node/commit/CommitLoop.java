@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class CommitLoop implements AutoCloseable {
     /** After a batch of this many events the next one gathers for twice as long. */
     private static final int BUSY_EVENTS = 160;
 
+    /** In one round, so that costly clauses cannot hold this thread for long. */
+    private static final int MOST_CATCH_UPS = 64;
+
     /** See {@link #isBacklogged()} for its bound. */
     private final Queue<PendingAppend> inbox = new MpscUnboundedArrayQueue<>(4096);
 
@@ -47,7 +51,9 @@ final class CommitLoop implements AutoCloseable {
     private final IndexedLog indexed;
     private final InstantSource clock;
     private final Answers answers;
+    private final Predicate<PendingAppend> tryToCatchUp;
     private final Consumer<PendingAppend> resolveAgain;
+    private final long mostInboxBytes;
     private final Epochs epochs;
     private final Loop loop;
     private final AtomicLong rounds = new AtomicLong();
@@ -62,6 +68,7 @@ final class CommitLoop implements AutoCloseable {
             IndexedLog indexed,
             InstantSource clock,
             Answers answers,
+            Predicate<PendingAppend> tryToCatchUp,
             Consumer<PendingAppend> resolveAgain,
             Deadlines deadlines,
             Consumer<Throwable> onFatal) {
@@ -71,7 +78,11 @@ final class CommitLoop implements AutoCloseable {
         this.indexed = indexed;
         this.clock = clock;
         this.answers = answers;
+        this.tryToCatchUp = tryToCatchUp;
         this.resolveAgain = resolveAgain;
+        // A batch holds no more appends than the window has room for.
+        this.mostInboxBytes =
+                Math.min(tuning.batchBytes(), (long) tuning.window().most() * PendingAppend.OVERHEAD_BYTES);
         this.loop = new Loop("commit", this::turn, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
         loop.start();
@@ -86,7 +97,7 @@ final class CommitLoop implements AutoCloseable {
      * them, they would be resolved again and rejoin the queue, and almost none would ever be sequenced.
      */
     boolean isBacklogged() {
-        return inboxBytes.get() >= tuning.batchBytes();
+        return inboxBytes.get() >= mostInboxBytes;
     }
 
     boolean hasWaiting() {
@@ -123,7 +134,7 @@ final class CommitLoop implements AutoCloseable {
         if (inbox.isEmpty()) return Loop.UNTIL_SIGNALLED;
 
         Epoch epoch = epochs.current();
-        if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseAll();
+        if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseOldest();
 
         if (!(indexed.current() instanceof IndexView view)
                 || !(epoch.sequencer(view, tuning.window(), ruleActivity) instanceof Sequencer sequencer))
@@ -150,8 +161,15 @@ final class CommitLoop implements AutoCloseable {
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
+        int catchUps = 0;
         while (bytes < tuning.batchBytes() && sequencer.hasRoom() && take() instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
+            if (!sequencer.canAdmit(pending.findings)
+                    && (catchUps++ >= MOST_CATCH_UPS || !tryToCatchUp.test(pending))) {
+                sequencerRules = sequencer.rules();
+                resolveAgain.accept(pending);
+                continue;
+            }
             Verdict verdict = judge(sequencer, pending);
             if (verdict == null) continue;
             draft.add(pending, verdict, sequencer);
@@ -210,9 +228,10 @@ final class CommitLoop implements AutoCloseable {
         return pending;
     }
 
-    private long refuseAll() {
-        while (take() instanceof PendingAppend pending) pending.giveUp(Unavailable.leaderChanged());
-        return Loop.UNTIL_SIGNALLED;
+    /** One at a time, since this node may lead again before the next. */
+    private long refuseOldest() {
+        if (take() instanceof PendingAppend pending) pending.giveUp(Unavailable.leaderChanged());
+        return Loop.AGAIN;
     }
 
     @Override

@@ -31,7 +31,7 @@ final class PendingAppend implements Deadlines.Watched {
     /** The answer needs time to travel back. */
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final int OVERHEAD_BYTES = 1024;
+    static final int OVERHEAD_BYTES = 1024;
     /** While the balances are derived, each is also in a map. */
     private static final int BALANCE_BYTES = 160;
     /** Their balances take less than the rest of a request does. */

@@ -21,13 +21,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Asks the index about an append's keys, clauses and balances. This is the only step of an append that may read the disk. */
 final class Resolver {
     /** Larger appends go to the pool, so that they cannot hold up an event loop. */
     private static final int MOST_INLINE_BYTES = 16 << 10;
 
-    private static final long BACKLOG_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+    private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final IndexedLog indexed;
     private final AppliedLog applied;
@@ -66,7 +68,21 @@ final class Resolver {
 
     /** For findings that do not reach the sequencer's window, or were made under other rules. */
     void resolveAgain(PendingAppend pending) {
+        pending.hadTurn = true;
         resolveInPool(pending, false);
+    }
+
+    /** The same on the spot, if memory suffices, as it mostly does for the few events that have come since. */
+    boolean tryToCatchUp(PendingAppend pending) {
+        try {
+            if (!isSmall(pending)) return false;
+            IndexView view = indexed.view();
+            briefly(view, history -> advance(pending, history, view));
+            return true;
+        } catch (RuntimeException _) {
+            // The pool finishes the work, or meets the same failure and reports it.
+            return false;
+        }
     }
 
     static boolean isSmall(PendingAppend pending) {
@@ -113,22 +129,24 @@ final class Resolver {
     }
 
     private void resolveInPool(PendingAppend pending, boolean headIsConfirmed) {
-        pool.submit(
-                        pending.caller,
-                        () -> {
-                            pending.hadTurn = true;
-                            // So under overload the queue forms in the pool, where clients take turns.
-                            while (commitLoop.isBacklogged() && !pending.isAnswered())
-                                LockSupport.parkNanos(BACKLOG_NANOS);
-                            if (pending.isAnswered()) return pending;
-                            IndexView view = indexed.view();
-                            passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
-                            return pending;
-                        },
-                        pending.hadTurn)
-                .whenComplete((_, failure) -> {
-                    if (failure != null) giveUp(pending, failure);
-                });
+        Supplier<PendingAppend> work = () -> {
+            pending.hadTurn = true;
+            awaitRoom(pending);
+            if (pending.isAnswered()) return pending;
+            IndexView view = indexed.view();
+            passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
+            return pending;
+        };
+        pool.submit(pending.caller, work, pending.hadTurn).whenComplete((_, failure) -> {
+            if (failure != null) giveUp(pending, failure);
+        });
+    }
+
+    /** So under overload the queue forms in the pool, where clients take turns. */
+    private void awaitRoom(PendingAppend pending) {
+        for (long napNanos = SHORTEST_NAP_NANOS;
+                commitLoop.isBacklogged() && !pending.isAnswered();
+                napNanos = Math.min(2 * napNanos, LONGEST_NAP_NANOS)) LockSupport.parkNanos(napNanos);
     }
 
     private void giveUp(PendingAppend pending, Throwable failure) {

@@ -15,8 +15,9 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 /** Sweeps the calls in progress for overdue ones. Nearly all finish between two sweeps, so none needs a timer of its own. */
 public final class Deadlines implements AutoCloseable {
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int REST_PER_SWEEP = 50;
     /** A sweep in which the process was paused looks like a very long one. */
-    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     public interface Watched {
         /** Gives up on the call if it is overdue. Returns whether it is over, for that or any other reason. */
@@ -71,7 +72,7 @@ public final class Deadlines implements AutoCloseable {
         long nowNanos = clock.getAsLong();
         watched.removeIf(call -> call.isOver(nowNanos));
         // A long queue is swept less often, so that sweeping it does not add to the overload.
-        return Math.clamp(4 * (clock.getAsLong() - nowNanos), SWEEP_NANOS, LONGEST_REST_NANOS);
+        return Math.clamp(REST_PER_SWEEP * (clock.getAsLong() - nowNanos), SWEEP_NANOS, LONGEST_REST_NANOS);
     }
 
     /** Nothing is left to answer the calls that remain, so their deadlines come now. */

@@ -37,6 +37,7 @@ public final class FairPool implements AutoCloseable {
     private final ArrayDeque<Client> runnable = new ArrayDeque<>();
     private final Failures failures;
     private final LoadShedder shedder = new LoadShedder();
+    private final int tasksPerTurn;
     private final int threadsForOneClient;
     private final int coresForLongWalks;
     private final int usualThreads;
@@ -57,6 +58,7 @@ public final class FairPool implements AutoCloseable {
         final long id;
         final ArrayDeque<Task<?>> tasks = new ArrayDeque<>(4);
         int running;
+        int servedInTurn;
         boolean inTurn;
 
         Client(long id) {
@@ -65,12 +67,12 @@ public final class FairPool implements AutoCloseable {
     }
 
     public FairPool(String name, int threads, Failures failures) {
-        this(name, threads, failures, DiskWait::ofThisThread);
+        this(name, threads, 1, failures, DiskWait::ofThisThread);
     }
 
-    FairPool(String name, int threads, Failures failures, Supplier<DiskWait> diskWaitOfThisThread) {
+    FairPool(String name, int threads, int tasksPerTurn, Failures failures, Supplier<DiskWait> diskWaitOfThisThread) {
         this.failures = failures;
-
+        this.tasksPerTurn = tasksPerTurn;
         this.usualThreads = threads;
         this.coresForLongWalks = Math.max(1, threads / 4);
         this.threadsForOneClient = Math.max(1, threads / 2);
@@ -90,7 +92,7 @@ public final class FairPool implements AutoCloseable {
         return submit(caller, work, false);
     }
 
-    /** @param begun its request has had a turn here before. It goes ahead of its client's others and is not shed, or that turn would be wasted. */
+    /** @param begun its request has had a turn here before. It goes first and is not shed, or that turn would be wasted. */
     public <T> CompletableFuture<T> submit(Caller caller, Supplier<T> work, boolean begun) {
         var result = new CompletableFuture<T>();
         enqueue(caller, work, result, begun);
@@ -159,12 +161,13 @@ public final class FairPool implements AutoCloseable {
     private void takeTurns() {
         Condition woken = lock.newCondition();
         Client client = null;
-        boolean shed = false;
+        boolean keepsTurn = false;
         while (true) {
             Task<?> task;
+            boolean shed;
             acquire();
             try {
-                if (client != null) finished(client, shed);
+                if (client != null) finished(client, keepsTurn);
                 if (threads > wantedThreads && !closed) {
                     threads--;
                     wakeOne();
@@ -184,9 +187,11 @@ public final class FairPool implements AutoCloseable {
                 client.inTurn = false;
                 client.running++;
                 shed = isToBeShed(client);
-                task = shed || !isFallingBehind(client) ? client.tasks.removeFirst() : client.tasks.removeLast();
+                task = client.tasks.removeFirst();
                 // A refusal does not use up the turn, or a client with a backlog would get nothing but refusals.
-                offerTurn(client, shed);
+                if (!shed && !task.begun()) client.servedInTurn = (client.servedInTurn + 1) % tasksPerTurn;
+                keepsTurn = shed || client.servedInTurn > 0;
+                offerTurn(client, keepsTurn);
                 if (!runnable.isEmpty()) wakeOne();
             } finally {
                 lock.unlock();
@@ -219,15 +224,10 @@ public final class FairPool implements AutoCloseable {
         Task<?> oldest = client.tasks.getFirst();
         // A stream's stretch waits for all the others by design.
         if (client.id == STREAMS) return false;
-        return oldest.caller().nanosLeft() <= 0
-                || (!oldest.begun() && shedder.sheds(oldest.stamp(), client.tasks.size() - 1));
-    }
-
-    /** Served in order, all its work would begin too late to finish. So the newest goes first. */
-    private boolean isFallingBehind(Client client) {
-        Task<?> oldest = client.tasks.getFirst();
-        return !oldest.begun()
-                && shedder.waitedNanos(oldest.stamp()) > oldest.caller().nanosLeft();
+        long leftNanos = oldest.caller().nanosLeft();
+        if (leftNanos <= 0) return true;
+        if (oldest.begun()) return false;
+        return shedder.sheds(oldest.stamp(), client.tasks.size() - 1) || shedder.isTooLate(oldest.stamp(), leftNanos);
     }
 
     private void finished(Client client, boolean keepsTurn) {
@@ -240,7 +240,7 @@ public final class FairPool implements AutoCloseable {
         int mostRunning = client.id == STREAMS ? coresForLongWalks : threadsForOneClient;
         if (client.inTurn || client.tasks.isEmpty() || client.running >= mostRunning) return false;
         client.inTurn = true;
-        if (atOnce) runnable.addFirst(client);
+        if (atOnce || client.tasks.getFirst().begun()) runnable.addFirst(client);
         else runnable.addLast(client);
         return true;
     }

@@ -13,6 +13,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SpareThreads implements AutoCloseable {
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** A backlog for want of cores is only made worse by looking at it, so looks that find no wait for the disk get rarer. */
+    private static final long RAREST_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
     /** Half of the spare threads go when they have not all been needed for this long. */
     private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -21,6 +23,7 @@ final class SpareThreads implements AutoCloseable {
     private final IntConsumer onCount;
     private final Loop loop;
     private int count;
+    private long restNanos = LOOK_NANOS;
     private long neededNanos = System.nanoTime();
 
     SpareThreads(String name, BooleanSupplier workIsWaiting, IntConsumer onCount) {
@@ -54,10 +57,11 @@ final class SpareThreads implements AutoCloseable {
         long now = System.nanoTime();
         boolean backlog = workIsWaiting.getAsBoolean();
         int waiting = backlog ? (int) threads.stream().filter(DiskWait::isOn).count() : 0;
+        restNanos = waiting > 0 ? LOOK_NANOS : Math.min(2 * restNanos, RAREST_LOOK_NANOS);
         if (backlog && waiting >= count) change(waiting, now);
         else if (now - neededNanos > KEEP_NANOS) change(count / 2, now);
-        else return LOOK_NANOS;
-        return backlog || count > 0 ? LOOK_NANOS : Loop.UNTIL_SIGNALLED;
+        else return restNanos;
+        return backlog || count > 0 ? restNanos : Loop.UNTIL_SIGNALLED;
     }
 
     private void change(int newCount, long nowNanos) {

@@ -21,13 +21,19 @@ public record Workers(
         Failures failures,
         Consumer<Throwable> onFatal)
         implements AutoCloseable {
+    /**
+     * An HTTP connection carries one append at a time, and a gRPC connection all of an application server's. With one append a
+     * turn, a pool of HTTP connections would leave the gRPC ones next to nothing.
+     */
+    private static final int APPENDS_PER_TURN = 4;
+
     public static Workers start(int threads, Failures failures, Consumer<Throwable> onFatal) {
         int answerThreads = Math.max(1, threads / 4);
         ThreadFactory answering =
                 Thread.ofPlatform().name("kestrel-answers-", 0).daemon().factory();
         return new Workers(
                 new FairPool("read", threads, failures),
-                new FairPool("resolve", threads, failures),
+                new FairPool("resolve", threads, APPENDS_PER_TURN, failures, DiskWait::ofThisThread),
                 new ThreadPoolExecutor(
                         answerThreads,
                         answerThreads,

@@ -77,6 +77,19 @@ class LoadShedderTest {
     }
 
     @Test
+    void onlyInAnOverloadIsAnEighthOfItsTimeTooLongForModestWork() {
+        long leftNanos = TimeUnit.MILLISECONDS.toNanos(1_700);
+        long stamp = shedder.onArrival(0);
+        offer(1, 300);
+        assertThat(shedder.isTooLate(stamp, leftNanos)).isFalse();
+
+        offer(3 * CAPACITY, 2_000);
+        stamp = shedder.onArrival(TimeUnit.MILLISECONDS.toNanos(nowMillis));
+        offer(3 * CAPACITY, 300);
+        assertThat(shedder.isTooLate(stamp, leftNanos)).isTrue();
+    }
+
+    @Test
     void aPauseOfTheProcessShedsNothing() {
         offer(2 * CAPACITY, 100);
         nowMillis += 30_000;

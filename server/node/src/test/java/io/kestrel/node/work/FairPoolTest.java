@@ -51,7 +51,7 @@ class FairPoolTest {
     @Test
     void aBacklogOfOverdueWorkCostsItsClientNoTurnsAndBegunWorkGoesFirst() {
         List<String> order = new CopyOnWriteArrayList<>();
-        try (var single = new FairPool("test", 1, new Failures(_ -> {}), () -> () -> false)) {
+        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
             var _ = single.submit(client(9), diskAnswers::join);
             for (int i = 0; i < 100; i++) single.submit(Caller.within(1, Duration.ZERO), () -> order.add("overdue"));
             var _ = single.submit(client(1), () -> order.add("behind the overdue"));
@@ -64,6 +64,39 @@ class FairPoolTest {
             last.join();
         }
         assertThat(order).containsExactly("behind the overdue", "begun", "new", "newer");
+    }
+
+    @Test
+    void aConnectionWithABacklogGetsMoreThanOneWithASingleRequest() {
+        List<Integer> order = new CopyOnWriteArrayList<>();
+        try (var single = new FairPool("test", 1, 3, new Failures(_ -> {}), () -> () -> false)) {
+            var _ = single.submit(client(9), diskAnswers::join);
+            var all = Stream.of(1, 1, 1, 1, 2, 3)
+                    .map(id -> single.submit(client(id), () -> order.add(id)))
+                    .toList();
+
+            diskAnswers.complete(true);
+
+            all.forEach(CompletableFuture::join);
+        }
+        assertThat(order).containsExactly(1, 1, 1, 2, 3, 1);
+    }
+
+    @Test
+    void workThatHasWaitedMostOfItsTimeIsRefusedWhileMoreArrives() {
+        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
+            var _ = single.submit(client(9), diskAnswers::join);
+            Caller hurried = Caller.within(1, Duration.ofSeconds(2));
+            var nearlyOverdue = single.submit(hurried, () -> "answered");
+            for (int id = 10; hurried.nanosLeft() > 500_000_000; id++) {
+                LockSupport.parkNanos(10_000_000);
+                var _ = single.submit(client(id), () -> "answered");
+            }
+
+            diskAnswers.complete(true);
+
+            assertThatThrownBy(nearlyOverdue::join).hasMessageContaining("overloaded");
+        }
     }
 
     @Test
@@ -94,7 +127,7 @@ class FairPoolTest {
             Thread self = Thread.currentThread();
             return () -> onDisk.contains(self);
         };
-        try (var growing = new FairPool("test", 4, new Failures(_ -> {}), diskWait)) {
+        try (var growing = new FairPool("test", 4, 1, new Failures(_ -> {}), diskWait)) {
             for (int id = 0; id < 40; id++) {
                 var _ = growing.submit(client(id), () -> onDisk.add(Thread.currentThread()) && diskAnswers.join());
             }

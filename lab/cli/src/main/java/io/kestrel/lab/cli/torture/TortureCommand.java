@@ -156,6 +156,7 @@ public final class TortureCommand implements Callable<Integer> {
                 List.of(),
                 keep);
         Consumer<String> progress = command.commandLine().getErr()::println;
+        if (options.isLight()) OptimisingCompiler.switchOff();
         if (connect.isEmpty()) return Torture.run(options, progress);
         return Torture.runAgainst(
                 Target.discover(connect.stream().map(Address::toString).toList()), options, progress);

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP connection, driven by the thread that asks. The JDK's client passes every request through one selector thread
@@ -21,13 +22,15 @@ final class HttpLine implements Closeable {
     private static final String LENGTH = "content-length:";
 
     private final Socket socket;
+    private final @Nullable TlsStreams tls;
     private final InputStream in;
     private final String headers;
     private boolean lastAnswer;
 
-    private HttpLine(Socket socket, String headers) throws IOException {
+    private HttpLine(Socket socket, @Nullable TlsStreams tls, String headers) throws IOException {
         this.socket = socket;
-        this.in = new BufferedInputStream(socket.getInputStream());
+        this.tls = tls;
+        this.in = new BufferedInputStream(tls == null ? socket.getInputStream() : tls);
         this.headers = headers;
     }
 
@@ -41,7 +44,7 @@ final class HttpLine implements Closeable {
             socket.setReuseAddress(true);
             socket.connect(node, Math.toIntExact(patience.toMillis()));
             socket.setSoTimeout(Math.toIntExact(patience.toMillis()));
-            return new HttpLine(keys.secure(socket, node), "Host: " + address + "\r\n" + keys.header());
+            return new HttpLine(socket, keys.secure(socket, node), "Host: " + address + "\r\n" + keys.header());
         } catch (IOException e) {
             socket.close();
             throw e;
@@ -56,7 +59,8 @@ final class HttpLine implements Closeable {
         request.writeBytes(head.getBytes(StandardCharsets.US_ASCII));
         request.writeBytes(body);
         socket.setSoTimeout(Math.toIntExact(patience.toMillis()));
-        socket.getOutputStream().write(request.toByteArray());
+        if (tls == null) socket.getOutputStream().write(request.toByteArray());
+        else tls.write(request.toByteArray());
 
         int length = -1;
         for (String line = readLine(); !line.isEmpty(); line = readLine()) {
@@ -74,6 +78,7 @@ final class HttpLine implements Closeable {
 
     @Override
     public void close() {
+        if (tls != null) tls.close();
         try {
             socket.close();
         } catch (IOException alreadyBroken) {

@@ -9,6 +9,7 @@ import io.grpc.stub.MetadataUtils;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.client.Credentials;
 import io.kestrel.gateway.access.Grant;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -17,7 +18,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
-import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /** What opens the doors: nothing at all, or TLS and a token. */
@@ -26,9 +26,11 @@ public final class Keyring {
     private final HttpClient http;
     private final @Nullable String token;
     private final @Nullable Path authority;
+    private final @Nullable SslContext tls;
 
     private Keyring(Credentials grpc, HttpClient.Builder http, @Nullable String token, @Nullable Path authority) {
         this.authority = authority;
+        this.tls = authority == null ? null : TlsStreams.trusting(authority);
         this.grpc = grpc;
         this.http = http.version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -79,12 +81,10 @@ public final class Keyring {
         return http;
     }
 
-    Socket secure(Socket plain, InetSocketAddress node) throws IOException {
-        if (token == null) return plain;
-        var tls = (SSLSocket)
-                http.sslContext().getSocketFactory().createSocket(plain, node.getHostString(), node.getPort(), true);
-        tls.startHandshake();
-        return tls;
+    /** Null if the node speaks in the clear. */
+    @Nullable
+    TlsStreams secure(Socket plain, InetSocketAddress node) throws IOException {
+        return tls == null ? null : TlsStreams.handshake(tls, plain, node);
     }
 
     boolean isSecure() {

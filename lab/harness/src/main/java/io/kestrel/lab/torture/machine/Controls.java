@@ -1,6 +1,7 @@
 package io.kestrel.lab.torture.machine;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  */
 public record Controls(Set<Ailment> ailments, int syncMillis, long clockOffsetMillis) {
     static final Controls SOUND = new Controls(Set.of(), 0, 0);
+    static final int MOST_BYTES = 256;
     private static final String FILE = "controls";
 
     public enum Ailment {
@@ -34,7 +36,15 @@ public record Controls(Set<Ailment> ailments, int syncMillis, long clockOffsetMi
     }
 
     static Controls readFrom(Path folder) throws IOException {
-        List<String> lines = Files.readAllLines(folder.resolve(FILE));
+        return parse(Files.readAllBytes(fileIn(folder)));
+    }
+
+    static Path fileIn(Path folder) {
+        return folder.resolve(FILE);
+    }
+
+    static Controls parse(byte[] text) {
+        List<String> lines = new String(text, StandardCharsets.UTF_8).lines().toList();
         Set<Ailment> ailments = lines.stream().skip(2).map(Ailment::valueOf).collect(Collectors.toSet());
         return new Controls(ailments, Integer.parseInt(lines.get(0)), Long.parseLong(lines.get(1)));
     }

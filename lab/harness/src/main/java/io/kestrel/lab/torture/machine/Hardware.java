@@ -8,6 +8,8 @@ import io.kestrel.lab.torture.machine.Controls.Ailment;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
+import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,10 +114,15 @@ public final class Hardware implements DiskHealth, InstantSource {
     }
 
     private void followControls() {
+        File file = Controls.fileIn(folder).toFile();
+        byte[] known = {};
         while (true) {
             pause(POLL_NANOS);
-            try {
-                controls = Controls.readFrom(folder);
+            // The plainest way to read it, since every node does so a hundred times a second.
+            try (var in = new FileInputStream(file)) {
+                byte[] text = in.readNBytes(Controls.MOST_BYTES);
+                if (!Arrays.equals(text, known)) controls = Controls.parse(text);
+                known = text;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

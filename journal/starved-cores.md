@@ -1,0 +1,29 @@
+# Two clusters on eight cores
+
+**Problem.** Two fault runs at once on 8 cores broke `HEALS_BY_ITSELF`, `MAJORITY_CARRIES_ON` and `ANSWERED_IN_TIME`. Some 100 threads are runnable,
+so each gets a fifteenth of a core. The nodes of such a run have one compiler, two threads to resolve appends, and a window of 64 names.
+
+**Nothing committed through a follower.** A scratch build gave each place that refuses a reason of its own. Nearly all refusals came from the leader's resolve pool.
+The nodes had healed; the probe was one of the nine in ten that were refused. A leader's commit loop waited for room in its window for two thirds
+of the time, so it can commit only about 200 appends a second, whoever asks. What was left to mend was waste, and who gets those 200.
+
+| Change | Why |
+|---|---|
+| The commit loop's queue is bounded by the window too | It held 400 appends for a window that takes about ten. They went stale, and were resolved again and again. |
+| The commit loop brings stale findings up to date itself, from memory, for 64 appends a round | It saves two hand-overs of milliseconds each |
+| Work that has begun goes ahead of other clients too | A forwarded append waited two rounds of the pool |
+| Work is refused after half of its time, or an eighth in an overload | HTTP connections are all modest, so their queue stood: a round of the pool took 0.9 s. Now it takes 0.3 s. This replaces serving the newest first. |
+| A connection's turn is four appends | A gRPC connection offers a hundred a second and got one a round. Two a turn was tried too. |
+| Deadlines are swept, and threads watched for the disk, less often when that is costly or finds nothing | 0.28 and 0.14 cores became 0.12 and next to none |
+
+The price is that an overload can now refuse a client that asks little, if a round of the pool takes an eighth of its timeout.
+
+**Thousands of late answers were the run's own.** They came on every route at once, up to 20 s late, even for calls that were never sent. After a restart the run's
+queue for TLS handshakes gives up after 6 s, and as far as the histories show the JDK's handshakes then took all its carrier threads. It now uses BoringSSL. Under a light load it also
+switches its optimising compiler off, which took 0.6 to 0.9 of the 8 cores, and a node reads its hardware's controls more cheaply. No limit, rate, pause or seed has changed.
+
+**Wrong guesses.** Forwarded appends do not count as one client. Changes of leader were a symptom: the runs that did not heal mostly had one leader throughout.
+Time slices of 0.1 ms (`sched_setattr`) for the threads of the commit path moved two clusters from 321 and 325 events a second to 370 and 269.
+
+**What is left.** See [verification](../docs/verification.md#results). The leader's own appends pass the pool when memory suffices, so they get more than forwarded ones.
+The turns' thread ticks every millisecond while any tag is hot, which took up to 0.3 cores here.
