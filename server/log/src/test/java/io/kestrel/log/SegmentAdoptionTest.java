@@ -8,6 +8,7 @@ import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("NullAway.Init")
 class SegmentAdoptionTest {
@@ -58,6 +61,37 @@ class SegmentAdoptionTest {
                                 .problems())
                         .isEmpty();
             }
+        }
+    }
+
+    /** A power loss may keep either of a segment's two renames without the other. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogGoesOnFromACrashBetweenASegmentAndItsOffsets(boolean segmentWasMoved) throws IOException {
+        write("source", OPTIONS, entries);
+        for (int segmentBytes : List.of(500, 4096, 50_000)) {
+            String name = "own-" + segmentBytes;
+            Path folder = dir.resolve(name);
+            LogOptions own = OPTIONS.withSegmentBytes(segmentBytes);
+            write(name, own, entries.subList(0, 3));
+            List<FinishedSegment> copies = copy("source", 3);
+            assertThat(SegmentAdoption.adopt(folder, own, staging(), copies.subList(0, 2)))
+                    .isTrue();
+            Segment next = copies.get(2).segment();
+            if (segmentWasMoved) Files.move(next.file(staging()), next.file(folder));
+            else Files.move(next.offsetIndex(staging()), next.offsetIndex(folder));
+
+            try (SegmentLog log = SegmentLog.open(folder, own)) {
+                assertThat(log.lastIndex())
+                        .isEqualTo(copies.get(segmentWasMoved ? 2 : 1).last().index());
+                assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+                log.append(entries.subList((int) log.lastIndex(), ENTRIES));
+            }
+            try (SegmentLog log = SegmentLog.open(folder, own)) {
+                for (LogEntry entry : entries)
+                    assertThat(log.entry(entry.index())).isEqualTo(entry);
+            }
+            assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
         }
     }
 
