@@ -98,6 +98,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [starved-cores](starved-cores.md): who gets the few commits of a starved leader
 - [bugs](bugs.md): each bug that a fault test found, and the test that keeps it away
 - [benchmark-driver](benchmark-driver.md): holding a stated load on a stock that is selling out
+- [earlier-runs](earlier-runs.md): the figures of earlier builds, for every scenario
 - [local-cluster](local-cluster.md): real processes on one machine, with no orphans
 - [names](names.md): folders that show the architecture, and the field's words for our metaphors
 

@@ -69,7 +69,7 @@ No purchase went unanswered, and no election began without a fault. The machines
 cheaper between the columns. **A polite stop and a rolling restart still miss 100 ms.** Why the later builds are slower than `57f6f68` is not known;
 they ran on a third machine, and were not timed alternately with it.
 
-At the full rate on 32 cores both are met: see [performance](../docs/performance.md#when-a-machine-fails).
+At the full rate on 32 cores both are met: see [the earlier runs](earlier-runs.md#when-a-machine-fails).
 
 Two things did not pay. Taking 2,000 made-up appends through a scratch sequencer at start, to warm it, gave 48 to 127 ms against 35 to 110 without,
 in alternating runs of five stops on two machines. And after a kill, 80 to 140 ms pass before the kernel closes the dead process's sockets, which
