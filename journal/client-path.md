@@ -48,6 +48,9 @@ We expected the low start to cost the main job. In `onsale --scale 0.12` (small,
 **What changed in an outage.** There used to be no limit until answers were slow, so an outage held no call back. Now stuck calls stop counting over a few reviews: 5,000 are all sent within 0.8 s, or 2.5 s if the cluster was
 congested before. They could not have been answered meanwhile. The same rule frees the places of losers who wait for their turn. In `failover --scale 0.1` (small; killed, cut off and frozen twice each) every call was answered.
 
+**A slight excess loses queued calls,** which it did not before: 611 in 200 s of a test's clock, at 35 calls for every 32 served. We tried cutting the queue short only when it had grown by half of what was served
+in the last period. None was then lost, but 288 new calls were refused after another test's overload had ended, while its backlog drained. So it was not kept.
+
 **Where it misses.** Bystanders' p99 in a first storm is 4 to 28 times the calm one, against a target of 2. In `storm-plain` the whole excess is in the first 200 ms, and little of it in the client's queue, so we suspect
 cold code. There the waves did better: 51 ms against 167, and all answered in 2.0 s against 2.6 (small, a quarter size, neither rehearsed). With limits, `storm` is answered in 0.38 s where it took 0.86.
 

@@ -260,9 +260,11 @@ class DecideTest {
                 .isEqualTo(LongStream.rangeClosed(1, 51)
                         .mapToObj(DecideTest::invoice)
                         .toList());
-        assertThat(client.stats().appends())
+        // Each decision that starts before the first answer reads for itself, and how many do depends on the clock.
+        ClientStats stats = client.stats();
+        assertThat(stats)
                 .as("one lost attempt, and groups of 6, 1, 36 and 7")
-                .isEqualTo(5);
+                .isEqualTo(new ClientStats(5, stats.reads(), 0, 1, 1));
     }
 
     @Test
@@ -378,8 +380,10 @@ class DecideTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCrowdBeginsWithFewAppendsAndIsAnsweredWhenItsClientCloses(boolean serial) {
+        AtomicInteger members = new AtomicInteger();
         CompletableFuture<Group> sent = new CompletableFuture<>();
         cluster.onAppend = group -> {
+            members.addAndGet(group.members().size());
             sent.complete(group);
             return null;
         };
@@ -390,6 +394,7 @@ class DecideTest {
         own.close();
 
         assertThat(crowd).map(CompletableFuture::join).allMatch(Failed.class::isInstance);
+        assertThat(members.get()).isLessThan(50);
     }
 
     @Test

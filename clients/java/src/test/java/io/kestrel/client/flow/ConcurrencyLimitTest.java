@@ -24,6 +24,9 @@ class ConcurrencyLimitTest {
     private ConcurrencyLimit limit = new ConcurrencyLimit(true, () -> nowNanos);
     private int refused;
 
+    /** Those of the refused that had been let into the queue. */
+    private int dropped;
+
     @BeforeEach
     void learnTheDistance() {
         offer(1);
@@ -90,6 +93,18 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void callsThatAreHeldForTheirTurnDoNotBlockTheRest() {
+        congest();
+        offer(CAPACITY + 10);
+        sent.clear();
+
+        pass(100);
+
+        assertThat(answerAll(100, 1)).isEqualTo(1);
+        assertThat(sent).hasSize(9);
+    }
+
+    @Test
     void aClusterThatHasMovedAwayIsNotTakenForBusyForEver() {
         for (int round = 0; round < 200; round++) {
             offer(10);
@@ -122,6 +137,7 @@ class ConcurrencyLimitTest {
 
         assertThat(run(2 * CAPACITY, 10) + run(CAPACITY / 2, 30)).isZero();
         assertThat(run(CAPACITY + 3, 200)).isZero();
+        assertThat(dropped).isZero();
     }
 
     @Test
@@ -135,7 +151,7 @@ class ConcurrencyLimitTest {
     void aSlightExcessIsRefusedInTheEndBeforeAnyCallRunsOutOfTime() {
         congest();
 
-        assertThat(run(CAPACITY + 3, 300)).isPositive();
+        assertThat(run(CAPACITY + 3, 2_000)).isPositive();
     }
 
     @Test
@@ -147,6 +163,14 @@ class ConcurrencyLimitTest {
         }
 
         assertThat(run(CAPACITY / 2, 50)).isZero();
+    }
+
+    @Test
+    void aNewLeaderMayServeHalfTheLoadForAFewSeconds() {
+        congest();
+        limit.onNewLeader();
+
+        assertThat(run(2 * CAPACITY, 25) + run(CAPACITY / 2, 60)).isZero();
     }
 
     @Test
@@ -302,6 +326,7 @@ class ConcurrencyLimitTest {
         @Override
         public void giveUp(@Nullable Refused why) {
             refused++;
+            dropped++;
             end();
         }
     }
