@@ -14,7 +14,7 @@ of the time, so it can commit only about 200 appends a second, whoever asks. Wha
 | Work that has begun goes ahead of other clients too | A forwarded append waited two rounds of the pool |
 | Work is refused after half of its time, or an eighth in an overload | HTTP connections are all modest, so their queue stood: a round of the pool took 0.9 s. Now it takes 0.3 s. This replaces serving the newest first. |
 | A connection's turn is four appends | A gRPC connection offers a hundred a second and got one a round. Two a turn was tried too. |
-| Deadlines are swept, and threads watched for the disk, less often when that is costly or finds nothing | 0.28 and 0.14 cores became 0.12 and next to none |
+| Deadlines are swept, and threads watched for the disk, less often when that is costly or finds nothing | The sweeps of ten nodes went from 0.28 cores to 0.12 |
 
 The price is that an overload can now refuse a client that asks little, if a round of the pool takes an eighth of its timeout.
 
@@ -25,5 +25,25 @@ switches its optimising compiler off, which took 0.6 to 0.9 of the 8 cores, and 
 **Wrong guesses.** Forwarded appends do not count as one client. Changes of leader were a symptom: the runs that did not heal mostly had one leader throughout.
 Time slices of 0.1 ms (`sched_setattr`) for the threads of the commit path moved two clusters from 321 and 325 events a second to 370 and 269.
 
-**What is left.** See [verification](../docs/verification.md#results). The leader's own appends pass the pool when memory suffices, so they get more than forwarded ones.
+**What is left.** The leader's own appends pass the pool when memory suffices, so they get more than forwarded ones.
 The turns' thread ticks every millisecond while any tag is hot, which took up to 0.3 cores here.
+
+## Every run
+
+Each row adds to the one before. A run that was stopped to free its machine has no verdict. The machines differ in speed, and a run has its machine
+to itself once its partner has failed. "Heals" is `HEALS_BY_ITSELF`; most such runs also left calls unsettled.
+
+| Build | 532271250 | 774207037 | 314124777 | 778909999 |
+|---|---|---|---|---|
+| `9d0c43d4`, under a profiler | heals | heals | heals | heals |
+| The same, unprofiled, and the run with one compiler | 547 late, heals, majority | passed | | |
+| A refusal costs no turn; rarer timers | 3,812 late, majority | heals | heals | heals |
+| The commit loop's queue; begun work first; half of the time | stopped, with late answers | stopped | heals | heals |
+| BoringSSL in the run | 1 late, heals | passed | | |
+| Four appends a turn | | | heals; stopped | stopped twice |
+| One a turn, and an eighth of the time | 42 late, heals; stopped | stopped twice | stopped twice | stopped twice |
+| Two a turn, and the run with one compiler | 4 late, heals | stopped | passed | heals |
+| Four a turn | passed | passed | passed | passed |
+| `81ed29e5` | passed | passed | passed | passed |
+
+Seed 597682753 (`v2`, two minutes, alone on 8 cores), which had broken `MAJORITY_CARRIES_ON`, passed on `81ed29e5`.
