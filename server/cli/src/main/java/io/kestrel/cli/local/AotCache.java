@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ public final class AotCache {
     }
 
     /** Whether there could be one, and is not. */
-    public static boolean isMissing() {
+    private static boolean isMissing() {
         return file() instanceof Path file
                 && !Files.exists(file)
                 && Runtime.getRuntime().availableProcessors() >= LEAST_CORES
@@ -69,11 +68,10 @@ public final class AotCache {
 
     /** Null if {@code KESTREL_AOT} is {@code off}, if the code is not in jars, or if there is no folder to keep it in. */
     public static @Nullable Path file() {
-        Map<String, String> environment = System.getenv();
         List<Path> jars = Stream.of(NodeSpec.classPath().split(File.pathSeparator))
                 .map(Path::of)
                 .toList();
-        if ("off".equals(environment.get("KESTREL_AOT")) || !jars.stream().allMatch(Files::isRegularFile)) return null;
+        if ("off".equals(System.getenv("KESTREL_AOT")) || !jars.stream().allMatch(Files::isRegularFile)) return null;
         StringBuilder fits =
                 new StringBuilder(System.getProperty("java.vendor") + System.getProperty("java.vm.version"));
         for (Path jar : jars)
@@ -83,8 +81,6 @@ public final class AotCache {
         String name = "kestrel-%08x.aot".formatted(fits.toString().hashCode());
 
         Path installed = jars.getFirst().resolveSibling(name);
-        if (Files.exists(installed) || Files.isWritable(installed.getParent())) return installed;
-        // Systemd names this folder, for a service that may not write where it is installed.
-        return environment.get("CACHE_DIRECTORY") instanceof String folder ? Path.of(folder, name) : null;
+        return Files.exists(installed) || Files.isWritable(installed.getParent()) ? installed : null;
     }
 }

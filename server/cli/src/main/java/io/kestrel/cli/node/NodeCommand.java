@@ -6,16 +6,13 @@ import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.node.KestrelNode;
 import io.kestrel.node.config.NodeConfig;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -60,17 +57,6 @@ public final class NodeCommand implements Runnable {
     /** For programs that run a node on their own file system, clock or sizes. */
     public NodeCommand(UnaryOperator<NodeConfig> adjust) {
         this.adjust = adjust;
-    }
-
-    /** Where a node with these arguments would keep its data. Null if they start no node. */
-    public static @Nullable Path dataFolder(String... arguments) {
-        var command = new NodeCommand();
-        try {
-            new CommandLine(command).parseArgs(arguments);
-            return command.options.data;
-        } catch (CommandLine.PicocliException leftToTheNodeToReport) {
-            return null;
-        }
     }
 
     @Override

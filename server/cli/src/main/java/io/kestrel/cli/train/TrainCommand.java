@@ -24,7 +24,7 @@ import picocli.CommandLine.Command;
         name = "train",
         description = {
             "Prepare this installation's nodes to be fast from their first second.",
-            "It runs a throwaway cluster on this machine for half a minute, and keeps the JVM's ahead-of-time cache beside the jars. 'kestrel node' does this by itself on an empty data folder. Run it after installing another release or JDK, before you restart the node."
+            "It runs a throwaway cluster on this machine for half a minute, and keeps the JVM's ahead-of-time cache beside the jars. Run it after installing a release or a JDK, before you start the node."
         },
         footer = """
 
