@@ -50,6 +50,7 @@ index files and 81 MiB of cache. The page cache was not capped. The limit on ope
 | Scale 0.15, without the changes to open files, filters, absent tags and the lock | 5.7 → 19.0 | 47 → 273 | 5.8 | 284 | 15.0 s | 2.8 s |
 | **Scale 0.15, with them** | 5.8 → 7.2 | 63 → 28 | 0.44 | 220 | 7.7 s | 2.2 s |
 | Scale 0.25, with them | 8.7 → 149 | 35 → calls refused | Missed | 189 | Calls refused | 4.4 s |
+| Three voters, scale 0.08, 25 million events | 8.2 → 15.3 | 42 → 82 | 1.96 | 265 on the leader | 153 ms | 9.5 s |
 
 The 0.44 says little: the short log's p99 was unusually high in that run. The medians differ by a quarter. At scale 0.25 the cores were full, 51,587 calls had no answer, and
 the rate was just missed, where the short log carried it. The run was not profiled, so how much of that is the look-up of keys is not known.
