@@ -43,7 +43,7 @@ public final class JvmFlags {
         return List.copyOf(flags);
     }
 
-    /** The same, once the {@link AotCache} has been made, as a new node's launcher does. */
+    /** The same, once the {@link AotCache} has been made. */
     public static List<String> trainedForSpeed(int nodes) {
         AotCache.makeIfMissing();
         return forSpeed(nodes);
