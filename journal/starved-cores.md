@@ -21,6 +21,8 @@ The price is that an overload can now refuse a client that asks little, if a rou
 **Thousands of late answers were the run's own.** They came on every route at once, up to 20 s late, even for calls that were never sent. After a restart the run's
 queue for TLS handshakes gives up after 6 s, and as far as the histories show the JDK's handshakes then took all its carrier threads. It now uses BoringSSL. Under a light load it also
 switches its optimising compiler off, which took 0.6 to 0.9 of the 8 cores, and a node reads its hardware's controls more cheaply. No limit, rate, pause or seed has changed.
+Nor does it offer less: in the eight passing runs of the last two builds it started 95 to 99% of the errands that were due and held none back, against 52 to 73% in the four
+runs of the first row. The final store was not run with the earlier harness, so the passes belong to both changes together.
 
 **Wrong guesses.** Forwarded appends do not count as one client. Changes of leader were a symptom: the runs that did not heal mostly had one leader throughout.
 Time slices of 0.1 ms (`sched_setattr`) for the threads of the commit path moved two clusters from 321 and 325 events a second to 370 and 269.
