@@ -137,3 +137,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Hundreds of HTTP connections, each too modest to be shed, kept the pool's queue standing at the deadline. `FairPoolTest.workThatHasWaitedMostOfItsTimeIsRefusedWhileMoreArrives`, `LoadShedderTest.onlyInAnOverloadIsAnEighthOfItsTimeTooLongForModestWork`
 - They also left a gRPC connection one append a second, so nothing committed through a follower. `FairPoolTest.aConnectionWithABacklogGetsMoreThanOneWithASingleRequest`
 - A leader that was elected again while it refused its old queue refused new appends too. Found by reading, after `LargeAppendsAcrossTermsTest` failed once; no test forces it.
+- A hot tag stopped taking conditional appends until the leader changed. A retry from an earlier line of turns had the number of the new line's round, so the count of those with the turn fell below 0, and the round never ended. Found by the independent check (seed 533912982). `TurnsLivenessTest`

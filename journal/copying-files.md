@@ -57,6 +57,8 @@ The segments themselves arrived and were checked at the speed of the plain copy:
 `CopiedFilesTest` kills the receiver and the source half way, and damages the source, on real processes. With the check of the contents taken out, or the
 leader's new search, one of its tests fails. Fault runs copy too, since their segments are small: in three rounds 16 copies of segments and 3 of an index were put in place, and no promise was broken.
 
+One test's workload changed after it was written. In `CopiedFilesTest`, the empty voter's case gained 30 large appends, so that no barrier confirms the node before it is killed. Its assertions are the same.
+
 ## Missed
 
 - **70% of a plain copy, and a p99 that at most doubles.** What is left is the start of the process, and the index, which is copied only after the segments. A copy has no pace, only a window of 512 KiB pieces.

@@ -46,6 +46,7 @@ final class Line<T> {
     private boolean anyCameBack;
 
     // In this round: those who have the turn, and other attempts that were let through, until they are judged.
+    // Neither may fall below 0, even if more claim the turn than were given it, or the round would never end.
     private int holders;
     private int others;
 
@@ -80,12 +81,13 @@ final class Line<T> {
         usualAwayNanos += (Math.min(earlier.awayNanos, MOST_PATIENCE_NANOS) - usualAwayNanos) / 8;
         lastRetryNanos = nowNanos;
         anyCameBack = true;
-        letThrough(attempt, earlier.round == round, nowNanos);
+        // The number alone proves nothing: it may be that of a round in an earlier line of this contest.
+        letThrough(attempt, earlier.round == round && holders > 0, nowNanos);
     }
 
     void onJudged(Attempt attempt, boolean won, long nowNanos) {
         if (attempt.round == round && !attempt.hasTheTurn) others--;
-        boolean lastHolder = attempt.round == round && attempt.hasTheTurn && --holders == 0;
+        boolean lastHolder = attempt.round == round && attempt.hasTheTurn && holders > 0 && --holders == 0;
         if (!won && attempt.retries != null) roundSize = 1;
         // A first attempt may rest on a read from before its turn, so the turn goes on with a retry.
         if (!won && lastHolder && attempt.retries == null && length > 0) leftInRound = 1;
