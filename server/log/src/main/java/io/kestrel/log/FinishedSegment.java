@@ -1,7 +1,6 @@
 package io.kestrel.log;
 
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PageCache;
 import io.kestrel.log.segment.LogRecord;
@@ -22,15 +21,16 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
     /**
      * Reads the file, and says whether it leads from the one entry to the other, with every checksum and hash right. If so,
      * it cuts off whatever follows, and writes the offset index. If {@code last} is the cluster's, so is every event in it.
+     * The rest takes a {@link SegmentOutline}.
      *
-     * @param onEntry hears of the intact entries in order, and may throw to end this
+     * @param onRecord hears of the intact entries in order, and may throw to end this
      */
-    public boolean verifyIn(Path directory, Consumer<LogEntry> onEntry) throws IOException {
+    public boolean verifyIn(Path directory, Consumer<LogRecord> onRecord) throws IOException {
         var latest = new AtomicReference<RecordHeader>();
         SegmentScan scan =
                 SegmentScan.ofCopy(directory, segment(), before.chain(), last.index(), (LogRecord record) -> {
                     latest.set(record.header());
-                    onEntry.accept(record.entry());
+                    onRecord.accept(record);
                 });
         if (!scan.holes().isEmpty()
                 || scan.brokenAtIndex() != 0

@@ -205,6 +205,11 @@ public final class SegmentLog implements AutoCloseable {
         return found;
     }
 
+    /** What a {@link SegmentOutline} of these entries has for its digest, if it is of this log. */
+    public byte[] outlineDigest(List<Long> indexes) {
+        return SegmentOutline.digestOf(reader, indexes);
+    }
+
     public LogRepair repair() {
         return repair;
     }

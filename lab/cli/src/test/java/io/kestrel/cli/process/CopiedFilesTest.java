@@ -8,6 +8,9 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.RocksStore;
@@ -15,6 +18,12 @@ import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.LogRecord;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Append;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
@@ -29,6 +38,10 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -267,6 +280,73 @@ class CopiedFilesTest extends RealProcessTest {
         assertThat(healing(replica, "reports")).contains("copied from " + damaged.id() + " is damaged");
         assertThat(Long.parseLong(healing(replica, "segmentsCopied"))).isGreaterThan(30);
         auditWithFiller(buyers);
+    }
+
+    @Test
+    void aMembershipThatOnlyTheSourceHasIsNotCopied() throws IOException {
+        startWithManySegments(options(3));
+        fill();
+        LocalNode receiver = cluster.followers().getFirst();
+        LocalNode source = cluster.followers().getLast();
+        receiver.kill();
+        receiver.wipe();
+        // The checksums and the hash chain are right all the same.
+        forgeMemberships(source, Voters.of(List.of(source.id(), receiver.id(), "n9")));
+        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
+        receiver.start();
+        assertThat(awaitLine(LOG_COPY, receiver, 1).group(1)).isEqualTo(source.id());
+        await(
+                "the copy to end",
+                () -> Stream.of("Stopped copying from", "The copied segments are in the log")
+                        .anyMatch(receiver.output()::contains));
+        slow.mend();
+
+        assertThat(healing(receiver, "reports")).contains("copied from " + source.id() + " differs");
+        receiver.awaitReady();
+        receiver.stop();
+        try (var log = SegmentLog.open(receiver.dataDir().resolve("log"), LogOptions.defaults())) {
+            assertThat(Voters.readFrom(new Decoder(log.entry(1).payload())).all())
+                    .containsExactly("n1", "n2", "n3");
+        }
+    }
+
+    @Test
+    void aLogThatIsLinkedToAnotherPlaceIsCopiedThere() throws IOException {
+        startWithManySegments(options(3));
+        fill();
+        LocalNode receiver = cluster.followers().getFirst();
+        receiver.kill();
+        receiver.wipe();
+        Path otherDisk = cluster.dir().resolve("other-disk");
+        Files.createSymbolicLink(
+                Files.createDirectories(receiver.dataDir()).resolve("log"),
+                Files.createDirectories(otherDisk.resolve("log")));
+        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
+        receiver.start();
+
+        awaitLine(LOG_COPY, receiver, 1);
+        assertThat(otherDisk.resolve("log.incoming")).isDirectory();
+        slow.mend();
+        receiver.awaitReady();
+        assertThat(logOfEveryNode()).hasSize(FILLER_EVENTS);
+    }
+
+    /** Rewrites each membership in its first segment. */
+    private static void forgeMemberships(LocalNode node, Voters voters) throws IOException {
+        byte[] payload = voters.writeTo(new Encoder()).toBytes();
+        Path file = new Segment(1, 1).file(node.dataDir().resolve("log"));
+        byte[] bytes = Files.readAllBytes(file);
+        for (int at = 0; at < bytes.length && RecordHeader.decode(bytes, at, at) instanceof RecordHeader header; ) {
+            if (header.kind() == LogEntry.Kind.CONFIGURATION) {
+                assertThat(payload).hasSize(header.payloadBytes());
+                var entry = new LogEntry(header.index(), header.fingerprint().term(), header.kind(), payload);
+                RecordHeader forged = LogRecord.following(header.chain(), entry, header.syncedThrough())
+                        .header();
+                ByteBuffer.wrap(bytes).position(at).put(forged.encode(at)).put(payload);
+            }
+            at += (int) header.recordBytes();
+        }
+        Files.write(file, bytes, StandardOpenOption.WRITE);
     }
 
     private void startWithManySegments(ClusterOptions options) {

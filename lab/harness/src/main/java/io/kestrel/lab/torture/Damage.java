@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 /** Damages files, and sees to it that what matters gets repaired. */
 final class Damage {
     private static final Duration TIME_TO_REPAIR = Duration.ofSeconds(90);
+    private static final int SHARES_OF_A_LOG = 10;
 
     private final HistoryWriter history;
     private final Dice dice;
@@ -55,6 +56,16 @@ final class Damage {
                     .ifPresent(wound -> note(wound, victim, wounds));
         }
         return new Strike(victims, wounds.toString(), !wounds.isEmpty(), () -> {});
+    }
+
+    /** In several segments, so that whoever reads them in order meets one before it is repaired. */
+    Strike woundThroughout(Machine victim) {
+        var wounds = new ArrayList<Wound>();
+        for (int share = 0; share < SHARES_OF_A_LOG; share++) {
+            Wound.inColdEvent(victim.node().dataDir(), share, SHARES_OF_A_LOG, dice)
+                    .ifPresent(wound -> note(wound, victim, wounds));
+        }
+        return new Strike(List.of(victim), wounds.toString(), !wounds.isEmpty(), () -> {});
     }
 
     boolean isOutstanding() {

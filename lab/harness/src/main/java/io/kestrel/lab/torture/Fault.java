@@ -60,7 +60,11 @@ public enum Fault {
     /** The leader dies, and leaves a majority only with a voter that is still catching up. */
     LEADER_LOST_DURING_CATCH_UP(Reach.SCRIPTED, Edition.V2),
     /** As AMNESIA, but the forgetful nodes return to a machine that they had left, where a seal matches the old disk. */
-    EXPIRED_SEAL(Reach.SCRIPTED, Edition.V2);
+    EXPIRED_SEAL(Reach.SCRIPTED, Edition.V2),
+    /** An empty voter copies files, and their source is killed or frozen half way. */
+    COPY_SOURCE_DIES(Reach.SCRIPTED, Edition.V2),
+    /** An empty voter copies files, and they are damaged at their source meanwhile. */
+    COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V2);
 
     /** Which nodes a fault may strike. */
     enum Reach {

@@ -34,6 +34,7 @@ final class Nemesis {
     private final Expectations expect;
     private final Victims choice;
     private final RejoinEpisodes rejoin;
+    private final CopyEpisodes copies;
     private final Edition edition;
     private boolean healed = true;
     private int hits;
@@ -60,6 +61,7 @@ final class Nemesis {
         operator = new Operator(workload, streams.operator());
         expect = new Expectations(rig, workload, history, streams.expectations());
         rejoin = new RejoinEpisodes(rig, choice, machines, network, expect, dice);
+        copies = new CopyEpisodes(rig, choice, machines, network, damage, dice);
         this.edition = edition;
     }
 
@@ -80,6 +82,8 @@ final class Nemesis {
                 case COLD_START_WITH_LAGGARDS -> rejoin.coldStartWithLaggards(episode);
                 case LEADER_LOST_DURING_CATCH_UP -> rejoin.leaderLostDuringCatchUp(episode);
                 case EXPIRED_SEAL -> rejoin.expiredSeal(episode);
+                case COPY_SOURCE_DIES -> copies.sourceDies(episode);
+                case COPY_SOURCE_DAMAGED -> copies.sourceIsDamaged(episode);
                 default -> play(fault, episode);
             }
             healed = false;
@@ -311,6 +315,8 @@ final class Nemesis {
                     COLD_START_WITH_LAGGARDS,
                     LEADER_LOST_DURING_CATCH_UP,
                     EXPIRED_SEAL,
+                    COPY_SOURCE_DIES,
+                    COPY_SOURCE_DAMAGED,
                     AMNESIA,
                     MEMBERSHIP_CHANGE,
                     WIPED_MAJORITY,

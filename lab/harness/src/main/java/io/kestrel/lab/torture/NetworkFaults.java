@@ -62,7 +62,10 @@ record NetworkFaults(Rig rig, Dice dice) {
     }
 
     Strike delay(List<Machine> victims) {
-        int millis = dice.percent(50) ? dice.between(2, 40) : dice.between(40, 500);
+        return delay(victims, dice.percent(50) ? dice.between(2, 40) : dice.between(40, 500));
+    }
+
+    Strike delay(List<Machine> victims, int millis) {
         return disturbAllLinks(victims, millis + " ms", Link.delayed(millis));
     }
 

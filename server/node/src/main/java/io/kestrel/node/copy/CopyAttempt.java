@@ -37,13 +37,16 @@ final class CopyAttempt {
         return staging;
     }
 
-    /** Keeps what earlier attempts have fetched of these files, and returns what fetches the rest. */
-    FileCopier begin(String what, FileSource source, List<ListedFile> files) throws IOException {
+    /**
+     * Keeps what earlier attempts have fetched of these files, and returns what fetches the rest.
+     *
+     * @param roomPerByte how much free space it takes for each byte that is missing
+     */
+    FileCopier begin(String what, FileSource source, List<ListedFile> files, double roomPerByte) throws IOException {
         var copier = new FileCopier(source, this);
         long total = files.stream().mapToLong(ListedFile::bytes).sum();
         missingBytes.set(copier.prepareFor(files));
-        // The log must be able to grow meanwhile.
-        if (Files.getFileStore(staging).getUsableSpace() < 2 * missingBytes.get())
+        if (Files.getFileStore(staging).getUsableSpace() < roomPerByte * missingBytes.get())
             throw new CopyFailedException("this disk has too little room for it");
         LOG.info("Copying {}: {} of its {} bytes are missing here.", what, missingBytes, total);
         doing = () -> String.format(

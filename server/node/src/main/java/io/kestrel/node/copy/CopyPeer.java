@@ -14,18 +14,19 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Another voter's {@link FileService}. No call blocks. */
-record CopyPeer(Member member, PeerNetwork network) {
+record CopyPeer(Member member, PeerNetwork network) implements CopySource {
     /** A peer that is dead or frozen is noticed sooner, by the silence of its connection. */
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
 
     private static final Duration QUICK_LIMIT = Duration.ofSeconds(1);
 
-    String id() {
+    @Override
+    public String id() {
         return member.id();
     }
 
-    /** Fails unless its files reach that position. */
-    CompletableFuture<IndexListing> listIndex(long leastPosition) {
+    @Override
+    public CompletableFuture<IndexListing> listIndex(long leastPosition) {
         return call(
                         PeerServices.INDEX_FILES,
                         new Encoder().number(leastPosition).toBytes())
@@ -45,8 +46,8 @@ record CopyPeer(Member member, PeerNetwork network) {
         });
     }
 
-    /** Fails unless it has that entry. Null if no finished segment follows it. */
-    CompletableFuture<@Nullable SegmentListing> listSegmentsAfter(Fingerprint tip) {
+    @Override
+    public CompletableFuture<@Nullable SegmentListing> listSegmentsAfter(Fingerprint tip) {
         return call(PeerServices.SEGMENT_FILES, SegmentListing.encode(tip))
                 .<@Nullable SegmentListing>thenApply(
                         answer -> answer.length == 0 ? null : SegmentListing.decode(answer));
@@ -57,7 +58,15 @@ record CopyPeer(Member member, PeerNetwork network) {
                 .thenApply(answer -> new Decoder(answer).flag());
     }
 
-    FileSource filesIn(String folder) {
+    /** Fails unless it is ready, and has committed those entries. */
+    CompletableFuture<byte[]> outlineDigest(List<Long> indexes) {
+        var request = new Encoder();
+        indexes.forEach(request::number);
+        return network.call(member.peerAddress(), PeerServices.OUTLINE_DIGEST, request.toBytes(), ANSWER_LIMIT);
+    }
+
+    @Override
+    public FileSource filesIn(String folder) {
         return (name, offset, length) -> call(
                 PeerServices.FILE_RANGE,
                 new Encoder()
@@ -69,7 +78,8 @@ record CopyPeer(Member member, PeerNetwork network) {
     }
 
     /** A connection costs the voter two threads, and a whole fleet may have asked. */
-    void hangUp() {
+    @Override
+    public void hangUp() {
         network.hangUp(member.peerAddress(), PeerNetwork.Lane.FILES);
     }
 

@@ -13,6 +13,8 @@ import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +44,7 @@ public final class FileCatchUp implements AutoCloseable {
 
     private interface Copy {
         /** Returns false if there was nothing worth copying. */
-        boolean from(CopyPeer source, CopyAttempt attempt) throws IOException;
+        boolean from(CopySource source, CopyAttempt attempt) throws IOException;
     }
 
     private enum Result {
@@ -83,9 +85,18 @@ public final class FileCatchUp implements AutoCloseable {
         this.incidents = incidents;
         this.restartWith = restartWith;
         indexCopy = new IndexCopy(config.size().index(), state, incidents, () -> stopping);
-        segmentStaging = config.folder().resolve("log.incoming");
+        segmentStaging = besideTheLog(config.folder().resolve("log"));
         indexStaging = config.folder().resolve("index.incoming");
         loop = new Loop("file-catch-up", this::turn, config.onFatal());
+    }
+
+    /** Segments are put in place by renaming, so they must arrive on the disk that the log is on. */
+    private static Path besideTheLog(Path log) {
+        try {
+            return (Files.isSymbolicLink(log) ? log.toRealPath() : log).resolveSibling("log.incoming");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public void start() {
@@ -179,7 +190,7 @@ public final class FileCatchUp implements AutoCloseable {
     private Result tryEach(OtherVoters voters, Path staging, Consumer<CopyAttempt> onStep, Copy copy) {
         // A second voter must confirm whatever the first gives.
         if (voters.peers().size() < 2) return Result.FAILED;
-        for (CopyPeer source : voters.peers()) {
+        for (CopySource source : voters.peers()) {
             var attempt = new CopyAttempt(staging, onStep);
             current = attempt;
             try {

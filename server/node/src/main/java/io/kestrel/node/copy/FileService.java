@@ -69,6 +69,7 @@ public final class FileService implements AutoCloseable {
         serve(network, PeerServices.VOTERS, answering, _ -> voters());
         serve(network, PeerServices.SERVES_WITH_ENTRY, answering, this::servesWith);
         serve(network, PeerServices.SEGMENT_FILES, reading, this::listSegments);
+        serve(network, PeerServices.OUTLINE_DIGEST, reading, this::outlineDigest);
         serve(network, PeerServices.INDEX_FILES, reading, this::listIndex);
         serve(network, PeerServices.INDEX_DIGEST, reading, this::indexDigest);
         serve(network, PeerServices.FILE_RANGE, reading, this::range);
@@ -145,6 +146,16 @@ public final class FileService implements AutoCloseable {
             items.add(new SegmentListing.Item(
                     finished, Files.size(finished.segment().file(logFolder))));
         return items.isEmpty() ? new byte[0] : new SegmentListing(items).encode();
+    }
+
+    private byte[] outlineDigest(byte[] request) {
+        if (!state.readiness().isReady()) throw Unavailable.notReady();
+        long committed = consensus.durableIndex();
+        List<Long> indexes = new ArrayList<>();
+        for (var in = new Decoder(request); in.hasMore(); ) indexes.add(in.number());
+        if (indexes.stream().anyMatch(index -> index > committed))
+            throw new CopyFailedException("it has not committed those entries");
+        return state.log().outlineDigest(indexes);
     }
 
     private byte[] listIndex(byte[] request) throws IOException {

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 final class IndexCopy {
     private static final Logger LOG = LoggerFactory.getLogger(IndexCopy.class);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** The log must be able to grow meanwhile. */
+    private static final double ROOM_PER_BYTE = 2;
 
     private final IndexOptions options;
     private final LocalState state;
@@ -39,13 +41,13 @@ final class IndexCopy {
     }
 
     /** Returns once the copy is in use, or is no longer needed. It must reach {@code leastPosition}. */
-    void from(CopyPeer source, OtherVoters voters, long leastPosition, CopyAttempt attempt) throws IOException {
+    void from(CopySource source, OtherVoters voters, long leastPosition, CopyAttempt attempt) throws IOException {
         if (rejected.contains(source.id())) throw new CopyFailedException("its index has failed the check before");
         IndexListing listing = attempt.await(source.listIndex(leastPosition));
         ChainHead head = listing.end();
         long digest = digestFromAnother(source, voters, head, attempt);
-        FileCopier copier =
-                attempt.begin("the index of " + source.id(), source.filesIn(listing.folder()), listing.files());
+        FileCopier copier = attempt.begin(
+                "the index of " + source.id(), source.filesIn(listing.folder()), listing.files(), ROOM_PER_BYTE);
         for (ListedFile file : listing.files()) copier.copy(file);
         Disk.syncDirectory(attempt.staging());
 
@@ -66,7 +68,7 @@ final class IndexCopy {
         if (replaced.getNow(false)) incidents.indexCopied();
     }
 
-    private static long digestFromAnother(CopyPeer source, OtherVoters voters, ChainHead head, CopyAttempt attempt) {
+    private static long digestFromAnother(CopySource source, OtherVoters voters, ChainHead head, CopyAttempt attempt) {
         for (CopyPeer witness : voters.peers()) {
             if (witness.id().equals(source.id())) continue;
             try {
@@ -78,7 +80,7 @@ final class IndexCopy {
         throw new CopyFailedException("no second voter could say what it must hold");
     }
 
-    private CopyFailedException reject(CopyPeer source, String reason, CopyAttempt attempt) throws IOException {
+    private CopyFailedException reject(CopySource source, String reason, CopyAttempt attempt) throws IOException {
         attempt.requireWanted();
         rejected.add(source.id());
         incidents.report(

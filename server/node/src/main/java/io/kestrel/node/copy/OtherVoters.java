@@ -1,14 +1,18 @@
 package io.kestrel.node.copy;
 
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.SegmentOutline;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * The voters but this node, as sources and as witnesses.
@@ -17,6 +21,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * @param majority of all voters, this node included if it is one
  */
 record OtherVoters(List<CopyPeer> peers, int majority) {
+    enum Verdict {
+        CONFIRMED,
+        CONTRADICTED,
+        TOO_FEW_ANSWERS
+    }
+
     static OtherVoters among(List<Member> voters, Member leader, PeerNetwork network) {
         List<CopyPeer> peers = new ArrayList<>();
         for (Member voter : voters) {
@@ -29,14 +39,30 @@ record OtherVoters(List<CopyPeer> peers, int majority) {
 
     /** Whether so many of them are ready, wait for nothing, and have committed this entry. */
     CompletableFuture<Boolean> majorityServesWith(Fingerprint entry) {
-        var enough = new CompletableFuture<Boolean>();
+        return poll(peer -> peer.servesWith(entry)).thenApply(Verdict.CONFIRMED::equals);
+    }
+
+    /**
+     * Whether so many of them have these very entries in their logs. One witness besides the source would not do, since a
+     * file that is kept from an earlier attempt may have come from that witness.
+     */
+    CompletableFuture<Verdict> judge(SegmentOutline outline) {
+        return poll(peer ->
+                peer.outlineDigest(outline.indexes()).thenApply(digest -> Arrays.equals(digest, outline.digest())));
+    }
+
+    private CompletableFuture<Verdict> poll(Function<CopyPeer, CompletableFuture<Boolean>> question) {
+        var verdict = new CompletableFuture<Verdict>();
         var agreeing = new AtomicInteger();
+        var contradicted = new AtomicBoolean();
         CompletableFuture.allOf(peers.stream()
-                        .map(peer -> peer.servesWith(entry).thenAccept(agrees -> {
-                            if (agrees && agreeing.incrementAndGet() >= majority) enough.complete(true);
+                        .map(peer -> question.apply(peer).thenAccept(agrees -> {
+                            if (!agrees) contradicted.set(true);
+                            else if (agreeing.incrementAndGet() >= majority) verdict.complete(Verdict.CONFIRMED);
                         }))
                         .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> enough.complete(false));
-        return enough;
+                .whenComplete((_, _) ->
+                        verdict.complete(contradicted.get() ? Verdict.CONTRADICTED : Verdict.TOO_FEW_ANSWERS));
+        return verdict;
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.node.copy;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.SegmentOutline;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
@@ -24,7 +25,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the finished segments that this node lacks from one voter, and verifies them against the hash chain of a majority.
+ * Copies the finished segments that this node lacks from one source, and holds them against the logs of a majority: the
+ * batches through the hash chain, and all else through each segment's {@link SegmentOutline}.
  *
  * <p>The node goes on voting meanwhile, but takes no entries. No commit may wait for that. So several times a second a
  * majority of the <em>other</em> voters must say that it serves, and has committed the copy's last entry. As soon as it does
@@ -43,6 +45,9 @@ final class SegmentCopy {
     /** A segment's offsets are on the heap while it is read, and a small node's heap is sized for small segments. */
     private static final int MOST_TIMES_OWN_SEGMENT = 8;
 
+    /** The log does not grow meanwhile, and would need as much for these entries anyway. The rest is for their offsets. */
+    private static final double ROOM_PER_BYTE = 1.125;
+
     private final NodeConfig config;
     private final SegmentLog log;
     private final Consensus consensus;
@@ -60,7 +65,7 @@ final class SegmentCopy {
 
     /** Null if what is missing is not worth a copy. */
     @Nullable
-    VerifiedSegments from(CopyPeer source, OtherVoters voters) throws IOException {
+    VerifiedSegments from(CopySource source, OtherVoters voters) throws IOException {
         Fingerprint tip = log.fingerprintAt(log.lastIndex());
         SegmentListing listing = attempt.await(source.listSegmentsAfter(tip));
         if (listing == null || !isWorthCopying(listing)) return null;
@@ -79,11 +84,12 @@ final class SegmentCopy {
                 && listing.items().stream().allMatch(item -> item.bytes() <= MOST_TIMES_OWN_SEGMENT * own);
     }
 
-    private VerifiedSegments copy(CopyPeer source, SegmentListing listing, OtherVoters voters) throws IOException {
+    private VerifiedSegments copy(CopySource source, SegmentListing listing, OtherVoters voters) throws IOException {
         FileCopier copier = attempt.begin(
                 "the log of " + source.id(),
                 source.filesIn(SegmentListing.FOLDER),
-                listing.items().stream().map(SegmentListing.Item::file).toList());
+                listing.items().stream().map(SegmentListing.Item::file).toList(),
+                ROOM_PER_BYTE);
         List<LogEntry> controlEntries = new ArrayList<>();
         // Closing the pool waits for its threads, so none outlives this attempt.
         try (ExecutorService pool = Executors.newFixedThreadPool(
@@ -91,7 +97,7 @@ final class SegmentCopy {
                 Thread.ofPlatform().name("kestrel-segment-copy-", 1).daemon().factory())) {
             try {
                 var copies = listing.items().stream()
-                        .map(item -> CompletableFuture.supplyAsync(() -> copyOne(copier, item, source), pool))
+                        .map(item -> CompletableFuture.supplyAsync(() -> copyOne(copier, item, source, voters), pool))
                         .toList();
                 long askedNanos = System.nanoTime();
                 for (var copy : copies) {
@@ -120,24 +126,36 @@ final class SegmentCopy {
     }
 
     /** Returns its entries that are no batches. */
-    private List<LogEntry> copyOne(FileCopier copier, SegmentListing.Item item, CopyPeer source) {
+    private List<LogEntry> copyOne(FileCopier copier, SegmentListing.Item item, CopySource source, OtherVoters voters) {
         try {
             attempt.requireWanted();
             copier.copy(item.file());
             List<LogEntry> controlEntries = new ArrayList<>();
-            boolean intact = item.segment().verifyIn(attempt.staging(), entry -> {
+            var outline = new SegmentOutline.Builder();
+            boolean intact = item.segment().verifyIn(attempt.staging(), record -> {
                 attempt.requireWanted();
+                outline.add(record);
+                LogEntry entry = record.entry();
                 format.accumulateAndGet(AgreedFormat.of(entry), Math::max);
                 if (entry.kind() != LogEntry.Kind.BATCH) controlEntries.add(entry);
             });
-            if (intact) return controlEntries;
-            Files.delete(attempt.staging().resolve(item.file().name()));
-            incidents.report("The segment %s that was copied from %s is damaged, and is not used."
-                    .formatted(item.file().name(), source.id()));
-            throw new CopyFailedException("a segment failed the check");
+            if (!intact) throw reject(item, source, "is damaged");
+            return switch (attempt.await(voters.judge(outline.build()))) {
+                case CONFIRMED -> controlEntries;
+                case CONTRADICTED ->
+                    throw reject(item, source, "differs from another voter's log in a membership, a barrier or a term");
+                case TOO_FEW_ANSWERS -> throw new CopyFailedException("too few voters could confirm a segment");
+            };
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private CopyFailedException reject(SegmentListing.Item item, CopySource source, String fault) throws IOException {
+        Files.delete(attempt.staging().resolve(item.file().name()));
+        incidents.report("The segment %s that was copied from %s %s, and is not used."
+                .formatted(item.file().name(), source.id(), fault));
+        return new CopyFailedException("a segment failed the check");
     }
 
     private void requireBacking(Fingerprint last, OtherVoters voters) {
