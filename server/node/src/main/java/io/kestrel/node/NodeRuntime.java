@@ -12,7 +12,6 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.copy.FileService;
-import io.kestrel.node.copy.VerifiedSegments;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.heal.Resync;
@@ -76,7 +75,7 @@ final class NodeRuntime implements AutoCloseable {
         this.parts = parts;
         NodeSize size = config.size();
 
-        if (cause instanceof Restart.SegmentsCopied(VerifiedSegments segments)) segments.install(config, incidents);
+        if (cause instanceof Restart.SegmentsCopied copied) copied.segments().install(config, incidents);
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
@@ -129,7 +128,8 @@ final class NodeRuntime implements AutoCloseable {
                 network,
                 readIndex,
                 incidents,
-                segments -> restart.accept(new Restart.SegmentsCopied(segments))));
+                cause instanceof Restart.SegmentsCopied copied ? copied.index() : null,
+                (segments, index) -> restart.accept(new Restart.SegmentsCopied(segments, index))));
         CallCounters traffic = new CallCounters();
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(

@@ -1,7 +1,9 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.node.copy.VerifiedIndex;
 import io.kestrel.node.copy.VerifiedSegments;
+import org.jspecify.annotations.Nullable;
 
 /** Why a {@link NodeRuntime} starts, and so what must be done to the data folder first. */
 sealed interface Restart {
@@ -12,7 +14,8 @@ sealed interface Restart {
     record SetAside(long afterIndex, boolean mayLoseCommits) implements Restart {}
 
     /** Raft cannot be told that its log has grown, so copied segments are put in place while it is stopped. */
-    record SegmentsCopied(VerifiedSegments segments) implements Restart {}
+    record SegmentsCopied(
+            VerifiedSegments segments, @Nullable VerifiedIndex index) implements Restart {}
 
     record NewHistory(HistoryChange change) implements Restart {}
 }

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  */
 record CopyEpisodes(Rig rig, Victims choice, MachineFaults machines, NetworkFaults network, Damage damage, Dice dice) {
     private static final Pattern BEGUN = Pattern.compile("Copying the (?:log|index) of (\\w+):");
+    /** A reason that begins with "this" lies with the receiver. */
+    private static final Pattern BROKEN_OFF = Pattern.compile("Stopped copying from \\w+: (?!this )");
     /** With fewer, a node fetches entries. */
     private static final int SEGMENTS_WORTH_A_COPY = 14;
 
@@ -63,7 +65,7 @@ record CopyEpisodes(Rig rig, Victims choice, MachineFaults machines, NetworkFaul
     }
 
     private static boolean hasBrokenOff(Machine receiver) {
-        return receiver.node().output().contains("Stopped copying from");
+        return BROKEN_OFF.matcher(receiver.node().output()).find();
     }
 
     private Optional<Machine> sourceOf(Machine receiver) {

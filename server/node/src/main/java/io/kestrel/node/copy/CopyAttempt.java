@@ -73,7 +73,7 @@ final class CopyAttempt {
     }
 
     void cancel(String reason) {
-        cancelled = reason;
+        if (cancelled == null) cancelled = reason;
     }
 
     /** @throws CopyFailedException if it is not */

@@ -18,16 +18,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a node that is not ready copies files, and from whom: first segments, then an index. That is only ever a
- * short cut. Whenever it fails, the node goes on fetching entries and indexing them.
+ * Decides when a node that is not ready copies files, and from whom: segments, and with the last of them an index. That is
+ * only ever a short cut. Whenever it fails, the node goes on fetching entries and indexing them.
  */
 public final class FileCatchUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileCatchUp.class);
@@ -47,6 +53,10 @@ public final class FileCatchUp implements AutoCloseable {
         boolean from(CopySource source, CopyAttempt attempt) throws IOException;
     }
 
+    private interface Work {
+        boolean as(CopyAttempt attempt) throws IOException;
+    }
+
     private enum Result {
         COPIED,
         NEEDLESS,
@@ -59,16 +69,22 @@ public final class FileCatchUp implements AutoCloseable {
     private final PeerNetwork network;
     private final ReadIndex readIndex;
     private final Incidents incidents;
-    private final Consumer<VerifiedSegments> restartWith;
+    private final BiConsumer<VerifiedSegments, @Nullable VerifiedIndex> restartWith;
     private final IndexCopy indexCopy;
     private final Path segmentStaging;
     private final Path indexStaging;
     private final Loop loop;
-    private volatile @Nullable CopyAttempt current;
+    private final List<CopyAttempt> current = new CopyOnWriteArrayList<>();
+    /** It lies in {@link #indexStaging}, where nothing else is written meanwhile. */
+    private volatile @Nullable VerifiedIndex verifiedIndex;
+
     private volatile boolean stopping;
     private long retryNanos = FIRST_RETRY_NANOS;
 
-    /** @param restartWith asks for the node's runtime to be replaced by one that installs them, and does not block */
+    /**
+     * @param verifiedIndex what the runtime before this one gave to {@code restartWith}
+     * @param restartWith asks for the node's runtime to be replaced by one that installs them, and does not block
+     */
     public FileCatchUp(
             NodeConfig config,
             LocalState state,
@@ -76,13 +92,15 @@ public final class FileCatchUp implements AutoCloseable {
             PeerNetwork network,
             ReadIndex readIndex,
             Incidents incidents,
-            Consumer<VerifiedSegments> restartWith) {
+            @Nullable VerifiedIndex verifiedIndex,
+            BiConsumer<VerifiedSegments, @Nullable VerifiedIndex> restartWith) {
         this.config = config;
         this.state = state;
         this.consensus = consensus;
         this.network = network;
         this.readIndex = readIndex;
         this.incidents = incidents;
+        this.verifiedIndex = verifiedIndex;
         this.restartWith = restartWith;
         indexCopy = new IndexCopy(config.size().index(), state, incidents, () -> stopping);
         segmentStaging = besideTheLog(config.folder().resolve("log"));
@@ -105,7 +123,11 @@ public final class FileCatchUp implements AutoCloseable {
 
     /** A sentence for an operator; null unless a copy is under way. */
     public @Nullable String doing() {
-        return current instanceof CopyAttempt attempt ? attempt.doing() : null;
+        String sentences = current.stream()
+                .map(CopyAttempt::doing)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(" "));
+        return sentences.isEmpty() ? null : sentences;
     }
 
     @Override
@@ -117,6 +139,7 @@ public final class FileCatchUp implements AutoCloseable {
     private long turn() {
         if (stopping) return Loop.UNTIL_SIGNALLED;
         if (state.readiness().isReady() || !state.log().hasRoom()) {
+            verifiedIndex = null;
             List.of(segmentStaging, indexStaging).forEach(this::discard);
             retryNanos = FIRST_RETRY_NANOS;
             return 2 * LOOK_NANOS;
@@ -133,12 +156,13 @@ public final class FileCatchUp implements AutoCloseable {
                 ? consensus.members()
                 : orElse(new CopyPeer(leader, network).voters(), List.of());
         var voters = OtherVoters.among(members, leader, network);
-        Result result = lacksSegments ? copySegments(voters) : Result.NEEDLESS;
+        Result result = lacksSegments ? copySegments(voters, head) : Result.NEEDLESS;
 
         if (result == Result.NEEDLESS) discard(segmentStaging);
         // The copy of an index waits for its log, and no segments are copied meanwhile. So they get a few tries first.
         if (result == Result.NEEDLESS || (result == Result.FAILED && retryNanos == LAST_RETRY_NANOS))
             result = copyIndex(voters, head);
+        voters.peers().forEach(CopySource::hangUp);
         if (result == Result.COPIED) return LOOK_NANOS;
         long rest = retryNanos;
         retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
@@ -151,33 +175,57 @@ public final class FileCatchUp implements AutoCloseable {
         return leader == null || leader.id().equals(config.id()) ? null : leader;
     }
 
-    private Result copySegments(OtherVoters voters) {
-        return tryEach(voters, segmentStaging, _ -> requireUseful(), (source, attempt) -> {
-            VerifiedSegments segments =
-                    new SegmentCopy(config, state.log(), consensus, incidents, attempt).from(source, voters);
-            if (segments == null) return false;
+    private Result copySegments(OtherVoters voters, long head) {
+        var copied = new AtomicReference<VerifiedSegments>();
+        Result result;
+        try (var beside = new SideTask("kestrel-index-copy", unwanted -> fetchIndexBeside(voters, head, unwanted))) {
+            result = tryEach(voters, segmentStaging, _ -> requireUseful(), (source, attempt) -> {
+                copied.set(new SegmentCopy(config, state.log(), consensus, incidents, attempt, beside)
+                        .from(source, voters));
+                return copied.get() != null;
+            });
+        }
+        if (copied.get() instanceof VerifiedSegments segments) {
             // The files are the next runtime's from here on.
             stopping = true;
-            restartWith.accept(segments);
+            restartWith.accept(segments, verifiedIndex);
+        }
+        return result;
+    }
+
+    private void fetchIndexBeside(OtherVoters voters, long head, BooleanSupplier unwanted) {
+        fetchIndex(voters, head, _ -> {
+            requireUseful();
+            if (unwanted.getAsBoolean()) throw new CopyFailedException("this node turns to its log first");
+        });
+    }
+
+    private Result fetchIndex(OtherVoters voters, long head, Consumer<CopyAttempt> onStep) {
+        if (verifiedIndex != null) return Result.COPIED;
+        if (head < leastUsefulIndex()) return Result.NEEDLESS;
+        return tryEach(voters, indexStaging, onStep, (source, attempt) -> {
+            verifiedIndex = indexCopy.fetch(source, voters, leastUsefulIndex(), attempt);
             return true;
         });
     }
 
     private Result copyIndex(OtherVoters voters, long head) {
-        if (head < leastUsefulIndex()) return Result.NEEDLESS;
         Consumer<CopyAttempt> onStep = attempt -> {
             requireUseful();
             // With no leader, this may be the node that has to lead, and for that it needs an index of its own log.
             state.indexer().awaitCopy(attempt.hasBegun() && otherLeader() != null);
         };
-        return tryEach(voters, indexStaging, onStep, (source, attempt) -> {
-            try {
-                indexCopy.from(source, voters, leastUsefulIndex(), attempt);
+        try {
+            Result fetched = fetchIndex(voters, head, onStep);
+            if (!(verifiedIndex instanceof VerifiedIndex index)) return fetched;
+            verifiedIndex = null;
+            return attempt(index.source(), indexStaging, onStep, attempt -> {
+                indexCopy.install(index, attempt);
                 return true;
-            } finally {
-                state.indexer().awaitCopy(false);
-            }
-        });
+            });
+        } finally {
+            state.indexer().awaitCopy(false);
+        }
     }
 
     /** The position that another index must reach. A memtable's worth is indexed sooner than it is asked for. */
@@ -191,19 +239,24 @@ public final class FileCatchUp implements AutoCloseable {
         // A second voter must confirm whatever the first gives.
         if (voters.peers().size() < 2) return Result.FAILED;
         for (CopySource source : voters.peers()) {
-            var attempt = new CopyAttempt(staging, onStep);
-            current = attempt;
-            try {
-                return copy.from(source, attempt) ? Result.COPIED : Result.NEEDLESS;
-            } catch (IOException | RuntimeException failure) {
-                if (attempt.hasBegun()) LOG.info("Stopped copying from {}: {}", source.id(), failure.getMessage());
-                LOG.debug("The copy from {} failed", source.id(), failure);
-            } finally {
-                current = null;
-                source.hangUp();
-            }
+            Result result = attempt(source.id(), staging, onStep, attempt -> copy.from(source, attempt));
+            if (result != Result.FAILED) return result;
         }
         return Result.FAILED;
+    }
+
+    private Result attempt(String source, Path staging, Consumer<CopyAttempt> onStep, Work work) {
+        var attempt = new CopyAttempt(staging, onStep);
+        current.add(attempt);
+        try {
+            return work.as(attempt) ? Result.COPIED : Result.NEEDLESS;
+        } catch (IOException | RuntimeException failure) {
+            if (attempt.hasBegun()) LOG.info("Stopped copying from {}: {}", source, failure.getMessage());
+            LOG.debug("The copy from {} failed", source, failure);
+            return Result.FAILED;
+        } finally {
+            current.remove(attempt);
+        }
     }
 
     private void requireUseful() {

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /**
@@ -49,6 +51,26 @@ final class FileCopier {
             for (Path path : present.filter(path -> !kept.contains(path)).toList()) Disk.deleteTree(path);
         }
         return missing;
+    }
+
+    /** Copies so many files at once. The first failure ends the attempt. */
+    void copyAll(List<ListedFile> files, int threads) {
+        // Closing the pool waits for its threads, so none outlives this attempt.
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                threads,
+                Thread.ofPlatform().name("kestrel-file-copy-", 1).daemon().factory())) {
+            for (ListedFile file : files) pool.execute(() -> copyOrCancel(file));
+        }
+        attempt.requireWanted();
+    }
+
+    private void copyOrCancel(ListedFile file) {
+        try {
+            attempt.requireWanted();
+            copy(file);
+        } catch (IOException | RuntimeException failure) {
+            attempt.cancel(String.valueOf(failure.getMessage()));
+        }
     }
 
     /** Returns once the file's bytes are on the disk. Its name is, after the folder's next sync. */

@@ -39,8 +39,6 @@ public final class FileService implements AutoCloseable {
     private static final int READING_THREADS = 4;
     private static final int MOST_QUEUED = 64;
     private static final int MOST_RANGE_BYTES = 1 << 20;
-    /** A copy that has to be given up loses no more than this many. */
-    private static final int MOST_SEGMENTS = 512;
 
     private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -142,7 +140,7 @@ public final class FileService implements AutoCloseable {
         if (!hasCommitted(tip)) throw new CopyFailedException("it has not committed that entry");
         List<SegmentListing.Item> items = new ArrayList<>();
         for (FinishedSegment finished :
-                state.log().finishedSegments(tip.index(), consensus.durableIndex(), MOST_SEGMENTS))
+                state.log().finishedSegments(tip.index(), consensus.durableIndex(), SegmentListing.MOST_ITEMS))
             items.add(new SegmentListing.Item(
                     finished, Files.size(finished.segment().file(logFolder))));
         return items.isEmpty() ? new byte[0] : new SegmentListing(items).encode();

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 final class IndexCopy {
     private static final Logger LOG = LoggerFactory.getLogger(IndexCopy.class);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    /** The log must be able to grow meanwhile. */
-    private static final double ROOM_PER_BYTE = 2;
+    /** An index that the node built itself would take as much. The rest lets the log grow meanwhile. */
+    private static final double ROOM_PER_BYTE = 1.5;
 
     private final IndexOptions options;
     private final LocalState state;
@@ -40,27 +40,33 @@ final class IndexCopy {
         this.stopping = stopping;
     }
 
-    /** Returns once the copy is in use, or is no longer needed. It must reach {@code leastPosition}. */
-    void from(CopySource source, OtherVoters voters, long leastPosition, CopyAttempt attempt) throws IOException {
+    /** The index must reach {@code leastPosition}. */
+    VerifiedIndex fetch(CopySource source, OtherVoters voters, long leastPosition, CopyAttempt attempt)
+            throws IOException {
         if (rejected.contains(source.id())) throw new CopyFailedException("its index has failed the check before");
         IndexListing listing = attempt.await(source.listIndex(leastPosition));
         ChainHead head = listing.end();
         long digest = digestFromAnother(source, voters, head, attempt);
         FileCopier copier = attempt.begin(
                 "the index of " + source.id(), source.filesIn(listing.folder()), listing.files(), ROOM_PER_BYTE);
-        for (ListedFile file : listing.files()) copier.copy(file);
+        copier.copyAll(listing.files(), options.threads() + 1);
         Disk.syncDirectory(attempt.staging());
 
         attempt.say("It is checking the index that it copied from " + source.id() + ".");
         try {
             ContentCheck.require(attempt.staging(), options, head, digest, attempt::requireWanted);
         } catch (DamagedIndexException damage) {
-            throw reject(source, String.valueOf(damage.getMessage()), attempt);
+            throw reject(source.id(), String.valueOf(damage.getMessage()), attempt);
         }
+        return new VerifiedIndex(source.id(), head);
+    }
 
-        attempt.say("It has copied the index of " + source.id() + ", and needs the log that belongs to it.");
+    /** Returns once the copy is in use, or is no longer needed. */
+    void install(VerifiedIndex index, CopyAttempt attempt) throws IOException {
+        ChainHead head = index.end();
+        attempt.say("It has copied the index of " + index.source() + ", and needs the log that belongs to it.");
         for (; state.applied().durableHead().isBefore(head); LockSupport.parkNanos(POLL_NANOS)) attempt.requireWanted();
-        if (!state.applied().holds(head)) throw reject(source, "it was built from another log", attempt);
+        if (!state.applied().holds(head)) throw reject(index.source(), "it was built from another log", attempt);
 
         // The folder is the indexer's from here on, so only a stop ends this wait.
         var replaced = state.indexer().replaceWith(attempt.staging(), head);
@@ -80,12 +86,12 @@ final class IndexCopy {
         throw new CopyFailedException("no second voter could say what it must hold");
     }
 
-    private CopyFailedException reject(CopySource source, String reason, CopyAttempt attempt) throws IOException {
+    private CopyFailedException reject(String source, String reason, CopyAttempt attempt) throws IOException {
         attempt.requireWanted();
-        rejected.add(source.id());
+        rejected.add(source);
         incidents.report(
                 "The index that was copied from %s is not used: %s. Check both nodes' disks, and have that one's index rebuilt."
-                        .formatted(source.id(), reason));
+                        .formatted(source, reason));
         Disk.deleteTree(attempt.staging());
         return new CopyFailedException("it failed the check");
     }

@@ -53,14 +53,23 @@ final class SegmentCopy {
     private final Consensus consensus;
     private final Incidents incidents;
     private final CopyAttempt attempt;
+    private final SideTask indexCopy;
     private final AtomicInteger format = new AtomicInteger(EntryFormat.OLDEST);
 
-    SegmentCopy(NodeConfig config, SegmentLog log, Consensus consensus, Incidents incidents, CopyAttempt attempt) {
+    /** @param indexCopy is started if these are the last segments to copy, since an index is no use before then */
+    SegmentCopy(
+            NodeConfig config,
+            SegmentLog log,
+            Consensus consensus,
+            Incidents incidents,
+            CopyAttempt attempt,
+            SideTask indexCopy) {
         this.config = config;
         this.log = log;
         this.consensus = consensus;
         this.incidents = incidents;
         this.attempt = attempt;
+        this.indexCopy = indexCopy;
     }
 
     /** Null if what is missing is not worth a copy. */
@@ -90,6 +99,8 @@ final class SegmentCopy {
                 source.filesIn(SegmentListing.FOLDER),
                 listing.items().stream().map(SegmentListing.Item::file).toList(),
                 ROOM_PER_BYTE);
+        long startNanos = System.nanoTime();
+        if (listing.reachesTheNewest()) indexCopy.start();
         List<LogEntry> controlEntries = new ArrayList<>();
         // Closing the pool waits for its threads, so none outlives this attempt.
         try (ExecutorService pool = Executors.newFixedThreadPool(
@@ -115,8 +126,11 @@ final class SegmentCopy {
             }
         }
         Disk.syncDirectory(attempt.staging());
-        // The node stops counting for a moment while the files are put in place, so the others must not need it just
-        // now.
+        // A restart would make the check of the index begin again. So that gets as long again as the segments took.
+        long deadline = 2 * System.nanoTime() - startNanos;
+        for (; indexCopy.isRunning() && System.nanoTime() - deadline < 0; LockSupport.parkNanos(ASK_EVERY_NANOS))
+            requireBacking(listing.last(), voters);
+        // The node stops counting for a moment while the files are put in place, so the others must not need it.
         requireBacking(listing.last(), voters);
         return new VerifiedSegments(
                 attempt.staging(),

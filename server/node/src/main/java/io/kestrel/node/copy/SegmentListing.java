@@ -15,6 +15,9 @@ record SegmentListing(List<Item> items) {
     /** The source's name for where they lie. */
     static final String FOLDER = "log";
 
+    /** A copy that has to be given up loses no more than this many. */
+    static final int MOST_ITEMS = 512;
+
     record Item(FinishedSegment segment, long bytes) {
         /** Two voters' copies of a segment differ in a few bytes that mean nothing, and either will do. */
         ListedFile file() {
@@ -24,6 +27,10 @@ record SegmentListing(List<Item> items) {
 
     Fingerprint last() {
         return items.getLast().segment().last();
+    }
+
+    boolean reachesTheNewest() {
+        return items.size() < MOST_ITEMS;
     }
 
     long bytes() {
