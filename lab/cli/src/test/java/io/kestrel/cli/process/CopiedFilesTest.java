@@ -283,6 +283,27 @@ class CopiedFilesTest extends RealProcessTest {
     }
 
     @Test
+    void anIndexIsCopiedBesideTheSegmentsAndUsedOnceTheyAreInPlace() {
+        start(options(3)
+                .customise(spec -> behindAProxy(spec).plusArguments("--segment-mib", "1", "--index-memory-mib", "2")));
+        fill();
+        LocalNode receiver = cluster.followers().getFirst();
+        Buyers buyers = startBuyers();
+        receiver.kill();
+        receiver.wipe();
+        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
+        receiver.start();
+        awaitCopy(receiver);
+        assertThat(receiver.output()).containsPattern(LOG_COPY).doesNotContain("The copied segments are in the log");
+        slow.mend();
+
+        receiver.awaitReady();
+        assertThat(healing(receiver, "indexesCopied")).isEqualTo("1");
+        assertAnswersLikeTheLog(receiver, buyers);
+        auditWithFiller(buyers);
+    }
+
+    @Test
     void aMembershipThatOnlyTheSourceHasIsNotCopied() throws IOException {
         startWithManySegments(options(3));
         fill();
