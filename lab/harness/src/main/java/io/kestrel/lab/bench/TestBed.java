@@ -226,9 +226,14 @@ public final class TestBed implements AutoCloseable {
 
     private Map<String, Double> allocatedBytes() {
         Map<String, NodeHttp> nodes = new HashMap<>();
-        if (cluster == null)
-            status().members().forEach(member -> nodes.put(member.id(), new NodeHttp(member.httpAddress())));
-        else cluster.nodes().forEach(node -> nodes.put(node.id(), node.http()));
+        if (cluster == null) {
+            // A voter that has been away from the start has told nobody its address.
+            status().members().stream()
+                    .filter(member -> !member.httpAddress().isEmpty())
+                    .forEach(member -> nodes.put(member.id(), new NodeHttp(member.httpAddress())));
+        } else {
+            cluster.nodes().forEach(node -> nodes.put(node.id(), node.http()));
+        }
         Map<String, Double> bytes = new HashMap<>();
         nodes.forEach(
                 (id, http) -> http.metric("kestrel_allocated_bytes_total").ifPresent(total -> bytes.put(id, total)));
