@@ -138,3 +138,6 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - They also left a gRPC connection one append a second, so nothing committed through a follower. `FairPoolTest.aConnectionWithABacklogGetsMoreThanOneWithASingleRequest`
 - A leader that was elected again while it refused its old queue refused new appends too. Found by reading, after `LargeAppendsAcrossTermsTest` failed once; no test forces it.
 - A hot tag stopped taking conditional appends until the leader changed. A retry from an earlier line of turns had the number of the new line's round, so the count of those with the turn fell below 0, and the round never ended. Found by the independent check (seed 533912982). `TurnsLivenessTest`
+- A voter that copied segments took their memberships, barriers and terms on the source's word, and wrote its checkpoint from them. `CopiedFilesTest.aMembershipThatOnlyTheSourceHasIsNotCopied`, `SegmentOutlineTest`
+- With `log/` linked to another disk, copied segments arrived on the data folder's disk, from where they cannot be renamed. Found by reading. `CopiedFilesTest.aLogThatIsLinkedToAnotherPlaceIsCopiedThere`
+- `bench catchup --connect` ended at once, because it asked the absent voter, which had no HTTP address yet, for its metrics. No test.

@@ -21,7 +21,24 @@ Blocks also store counts of what came before them, which no posting covers. Each
 sound index sums to zero, and the check needs no memory. `CopiedIndexTest` changes thirteen single entries under valid checksums, and each is found.
 
 Not covered: a Bloom filter that was built wrongly and then given a right checksum. That needs a look-up of every name, and the node's own index has the same risk.
-In segments, the terms and the entries that are no batches have only their checksums, as they do in a repair.
+
+## What the hash chain leaves open
+
+The chain covers the batches that extend it. Memberships, barriers, no-ops, skipped batches and the term in each record's header had only their checksums at first.
+That could do harm. A copy reads the source's files as they lie, past the checks of an ordinary read, and the receiver writes its checkpoint from the memberships and
+barriers in them. A record with a right checksum and the wrong contents, as a lost write of a deposed leader's entry would leave, could so have given it other voters, and
+another idea of a majority. No event would have differed at first, so no comparison of chains would have shown it.
+
+| Check, weighed by argument | Verdict |
+|---|---|
+| Put every entry into the chain | A new format, and every existing log keeps the gap. |
+| A second voter hashes the whole segment | It reads as much as the source does, and of three voters it is the leader. |
+| It sums the 32-bit digests in its offset files | Cheap, but they do not cover an entry's kind. |
+| **It hashes an outline: all that is not a batch of the chain, and both ends of each term** | Two reads a segment, and a few for each election. `SegmentOutline` says why nothing else can differ. |
+
+A majority of the other voters confirms each outline, and not just one besides the source: a file that is kept from an earlier attempt may have come from that very witness.
+So the check does not ask where a file came from, and will serve for a folder or a bucket too. `SegmentOutlineTest` forges nine segments that pass every checksum and the chain.
+In `CopiedFilesTest` the source has a forged membership, which the receiver took without a word when the check was taken out.
 
 ## Where segments enter a voter
 
