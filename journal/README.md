@@ -95,6 +95,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 
 - [torture](torture.md): judging every answer against the final log
 - [late-answers](late-answers.md): where answers waited when the cores were full
+- [cold-restart](cold-restart.md): why a small cluster that was restarted under load did not come back
 - [starved-cores](starved-cores.md): who gets the few commits of a starved leader
 - [bugs](bugs.md): each bug that a fault test found, and the test that keeps it away
 - [benchmark-driver](benchmark-driver.md): holding a stated load on a stock that is selling out
@@ -113,6 +114,5 @@ Nothing here is part of the build.
 - [io-uring-client](paths/io-uring-client/client.patch): the client on io_uring, which saved nothing
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
 - [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, not yet adopted
-- [less-inlining](paths/less-inlining/flags.patch): compiler flags that helped only on few cores
 - [segment-copy](paths/segment-copy/README.md): catching up by copying files
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority

@@ -141,3 +141,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A voter that copied segments took their memberships, barriers and terms on the source's word, and wrote its checkpoint from them. `CopiedFilesTest.aMembershipThatOnlyTheSourceHasIsNotCopied`, `SegmentOutlineTest`
 - With `log/` linked to another disk, copied segments arrived on the data folder's disk, from where they cannot be renamed. Found by reading. `CopiedFilesTest.aLogThatIsLinkedToAnotherPlaceIsCopiedThere`
 - `bench catchup --connect` ended at once, because it asked the absent voter, which had no HTTP address yet, for its metrics. No test.
+- Voters with 4 cores that were restarted under load committed a tenth of their rate for minutes. The resolve pool's two threads made every refusal themselves, while the compiler filled the machine. See [cold-restart](cold-restart.md). `FairPoolTest.theExcessOfAnOverloadIsRefusedWithoutAThreadOfThePool`

@@ -52,7 +52,7 @@ The third stands in part: fault runs use the cache only above 3,000 appends a se
 | Train by itself at a node's first start | Built, and taken out. It never ran for a node that was given an address, which only a run on separate machines showed. And it would keep the replacement of a lost voter waiting for half a minute. |
 | Followers run a throwaway leader in their own process | It would leave compiled code and not only profiles. But it needs a second store in the heap, and competes for the cores at every start, which is when a cluster can least spare them. Not built. |
 | Compile every branch, taken or not (`PerMethodTrapLimit=0`) | Dearer, and no better: below |
-| Inline less, so that a new branch throws away less | Cheaper while the compiler is busy, and no gain at full size: below. The flags are in [paths](paths/less-inlining/flags.patch). |
+| Inline less, so that a new branch throws away less | Cheaper while the compiler is busy, and no gain at full size: below. Nodes on few cores [now have these flags](cold-restart.md). |
 
 `bench failover --scale 0.2 --faults kill --times 2` on 8 cores, which that load fills to four fifths. Two rounds, alternately.
 

@@ -97,8 +97,7 @@ public final class Flusher {
         var random = new SplittableRandom();
         while (!stopping && database.damage() == null) {
             database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
-            boolean loading = files.termBloomFilter.isLoading() || warmer.hasWork();
-            if (memory.nextToFlush(loading ? LOADING_WAIT : IDLE_WAIT) == null) {
+            if (memory.nextToFlush(restBeforeOtherWork()) == null) {
                 loadTermBloomFilter(TERMS_PER_LOAD);
                 warmer.workFor(LOADING_WAIT);
                 sweepIfDue();
@@ -109,12 +108,19 @@ public final class Flusher {
         }
     }
 
+    /** Until the filter of tags has loaded, every new tag costs a look-up in the files. A rest would only prolong that. */
+    private Duration restBeforeOtherWork() {
+        if (files.termBloomFilter.isLoading()) return Duration.ZERO;
+        return warmer.hasWork() ? LOADING_WAIT : IDLE_WAIT;
+    }
+
     public void loadTermBloomFilter(int count) {
         try {
             if (files.termBloomFilter.isLoading()) files.termBloomFilter.load(files, count);
         } catch (UncheckedIOException | DamagedIndexException e) {
             // A shortage is tried again, and damage has been remembered.
             LOG.debug("Cannot read the index's tags", e);
+            pause(LOADING_WAIT);
         }
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.index.query;
 
 import io.kestrel.index.api.OutOfTimeException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Ends or pauses long walks. Several tags together can cost a step for each event that carries one, and no query shows that. */
 public final class TimeLimit {
@@ -10,7 +11,11 @@ public final class TimeLimit {
     /** A millisecond or two. Steps and not time, so that a cheap question is not taken for a long one when the cores are short. */
     private static final int STEPS_BETWEEN_PAUSES = 1 << 16;
 
-    private static final ScopedValue<TimeLimit> CURRENT = ScopedValue.newInstance();
+    /**
+     * Not a ScopedValue, which catches each exception and throws it again through the JVM's own log of events. That takes one
+     * lock for the whole process, and while the caches are cold every request ends its first try with an exception.
+     */
+    private static final ThreadLocal<@Nullable TimeLimit> CURRENT = new ThreadLocal<>();
 
     private final long deadlineNanos;
     private final Runnable pause;
@@ -29,7 +34,13 @@ public final class TimeLimit {
 
     /** @param pause runs after each stretch of a long walk, with no lock of the index held. It may block or throw. */
     public static <T> T until(long deadlineNanos, Runnable pause, Supplier<T> work) {
-        return ScopedValue.where(CURRENT, new TimeLimit(deadlineNanos, pause)).call(work::get);
+        TimeLimit outer = CURRENT.get();
+        CURRENT.set(new TimeLimit(deadlineNanos, pause));
+        try {
+            return work.get();
+        } finally {
+            CURRENT.set(outer);
+        }
     }
 
     /** For a thread that serves many clients, such as an event loop. */
@@ -38,7 +49,7 @@ public final class TimeLimit {
     }
 
     static void spend(int steps) {
-        if (CURRENT.isBound()) CURRENT.get().count(steps);
+        if (CURRENT.get() instanceof TimeLimit limit) limit.count(steps);
     }
 
     private void count(int steps) {

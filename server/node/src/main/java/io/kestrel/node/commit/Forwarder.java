@@ -109,27 +109,26 @@ final class Forwarder {
             if (!HeapLimits.hasRoomFor(request.length - HEADER_BYTES)) answered = refuse(HeapLimits.tooSmall());
             else if (!charge.tryGrow(Charge.ofRequest(request.length, 0))) answered = refuse(Unavailable.overloaded());
             else
-                answered = pool.submit(caller, () -> in)
-                        .handle((_, shed) ->
-                                shed == null ? accept(in, caller, appendHere) : refuse(Unavailable.overloaded()))
+                answered = pool.submit(caller, () -> accept(in, caller, appendHere))
+                        .exceptionally(_ -> refuse(Unavailable.overloaded()))
                         .thenCompose(Function.identity());
             return answered.whenComplete((_, _) -> charge.release())
                     .thenApply(answers -> ToWire.groupResult(answers).toByteArray());
         });
     }
 
+    /** Throws nothing, since a failure of the pool's work is taken for a refusal. */
     private static CompletableFuture<List<AppendResult>> accept(
             ByteBuffer in, Caller caller, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
         try {
             PendingAppend pending = in.get() == GROUP
                     ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
                     : new PendingAppend(decodeRuleChange(in), caller);
-            pending.hadTurn = true;
             return caller.charge().tryGrow(Charge.ofRequest(0, fieldsOf(pending.group)))
-                    ? appendHere.apply(pending)
+                    ? pending.duringTurn(appendHere)
                     : refuse(Unavailable.overloaded());
-        } catch (InvalidProtocolBufferException malformed) {
-            return CompletableFuture.failedFuture(malformed);
+        } catch (InvalidProtocolBufferException | RuntimeException failure) {
+            return CompletableFuture.failedFuture(failure);
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A group on its way to an answer. It knows the one thing that decides between Refused and Unknown. */
@@ -68,6 +69,8 @@ final class PendingAppend implements Deadlines.Watched {
     private volatile @Nullable List<AppendResult> settled;
     private List<EncodedAppend> encoded = List.of();
     private long balancesCharged;
+    /** Only the thread that sets it can find itself here, so it need not be volatile. */
+    private @Nullable Thread turnThread;
 
     PendingAppend(Group group, Caller caller) {
         this(group, null, caller);
@@ -86,6 +89,22 @@ final class PendingAppend implements Deadlines.Watched {
         this.findings = new Findings(group);
         this.weightBytes = weigh(group);
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
+    }
+
+    /** For a thread of the fair queue that has been given to this append. */
+    <T> T duringTurn(Function<PendingAppend, T> steps) {
+        hadTurn = true;
+        turnThread = Thread.currentThread();
+        try {
+            return steps.apply(this);
+        } finally {
+            turnThread = null;
+        }
+    }
+
+    /** Whether this thread may wait for the disk on its behalf. */
+    boolean isInItsTurn() {
+        return Thread.currentThread().equals(turnThread);
     }
 
     /** On all its events together. */

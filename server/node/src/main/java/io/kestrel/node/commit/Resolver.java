@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Asks the index about an append's keys, clauses and balances. This is the only step of an append that may read the disk. */
 final class Resolver {
@@ -53,11 +52,12 @@ final class Resolver {
         this.commitLoop = commitLoop;
     }
 
-    /** Never blocks. Most appends need only memory, and are done on the spot. */
+    /** Most appends need only memory, and are done on the spot. It blocks only in the turn that a forwarded append has. */
     void resolve(PendingAppend pending) {
         try {
             IndexView view = indexed.view();
-            if (commitLoop.isBacklogged() || !isSmall(pending)) resolveInPool(pending, false);
+            if (pending.isInItsTurn()) resolveInTurn(pending, false);
+            else if (commitLoop.isBacklogged() || !isSmall(pending)) resolveInPool(pending, false);
             else passOn(pending, briefly(view, history -> advance(pending, history, view)), false);
         } catch (OutOfTimeException _) {
             resolveInPool(pending, false);
@@ -129,17 +129,18 @@ final class Resolver {
     }
 
     private void resolveInPool(PendingAppend pending, boolean headIsConfirmed) {
-        Supplier<PendingAppend> work = () -> {
-            pending.hadTurn = true;
-            awaitRoom(pending);
-            if (pending.isAnswered()) return pending;
-            IndexView view = indexed.view();
-            passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
-            return pending;
-        };
-        pool.submit(pending.caller, work, pending.hadTurn).whenComplete((_, failure) -> {
-            if (failure != null) giveUp(pending, failure);
-        });
+        // Not whenComplete, which would wrap each refusal in an exception with a stack trace.
+        pool.submit(pending.caller, () -> resolveInTurn(pending, headIsConfirmed), pending.hadTurn)
+                .exceptionally(failure -> giveUp(pending, failure));
+    }
+
+    private PendingAppend resolveInTurn(PendingAppend pending, boolean headIsConfirmed) {
+        pending.hadTurn = true;
+        awaitRoom(pending);
+        if (pending.isAnswered()) return pending;
+        IndexView view = indexed.view();
+        passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
+        return pending;
     }
 
     /** So under overload the queue forms in the pool, where clients take turns. */
@@ -149,8 +150,9 @@ final class Resolver {
                 napNanos = Math.min(2 * napNanos, LONGEST_NAP_NANOS)) LockSupport.parkNanos(napNanos);
     }
 
-    private void giveUp(PendingAppend pending, Throwable failure) {
+    private PendingAppend giveUp(PendingAppend pending, Throwable failure) {
         pending.giveUp(failures.explain(failure));
+        return pending;
     }
 
     private static Invalid beyondHead(Group group, long head) {

@@ -107,6 +107,7 @@ public final class FairPool implements AutoCloseable {
     /** The memory account bounds the queue. */
     private <T> void enqueue(Caller caller, Supplier<T> work, CompletableFuture<T> result, boolean begun) {
         long nowNanos = System.nanoTime();
+        List<Task<?>> overdue = null;
         acquire();
         try {
             if (!closed) {
@@ -118,12 +119,30 @@ public final class FairPool implements AutoCloseable {
                 else client.tasks.addLast(task);
                 if (offerTurn(client, false)) wakeOne();
                 if (runnable.size() > idleThreads) spareThreads.onBacklog();
-                return;
+                overdue = begun ? List.of() : takeOverdue(client);
             }
         } finally {
             lock.unlock();
         }
-        result.completeExceptionally(Unavailable.stopping());
+        if (overdue == null) result.completeExceptionally(Unavailable.stopping());
+        else overdue.forEach(FairPool::refuse);
+    }
+
+    /**
+     * Whoever brings more work refuses what is overdue ahead of it. Left to the pool's few threads, the refusals would take
+     * more of their time the more is offered, until they served nothing.
+     */
+    private List<Task<?>> takeOverdue(Client client) {
+        if (client.tasks.size() == 1 || !isToBeShed(client)) return List.of();
+        List<Task<?>> overdue = new ArrayList<>();
+        do overdue.add(client.tasks.removeFirst());
+        while (client.tasks.size() > 1 && isToBeShed(client));
+        return overdue;
+    }
+
+    private static void refuse(Task<?> task) {
+        task.result().completeExceptionally(Unavailable.overloaded());
+        task.caller().charge().release();
     }
 
     private boolean hasBacklog() {

@@ -49,6 +49,30 @@ class FairPoolTest {
     }
 
     @Test
+    void theExcessOfAnOverloadIsRefusedWithoutAThreadOfThePool() {
+        var account = new MemoryAccount(1 << 20, 0);
+        Charge charge = account.newGroup(false).newShare().open();
+        assertThat(charge.tryGrow(100)).isTrue();
+        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
+            var _ = single.submit(client(9), diskAnswers::join);
+            var oldest = single.submit(client(1).holding(charge), () -> "answered");
+            charge.release();
+            for (int i = 0; i < 100; i++) single.submit(client(1), () -> "answered");
+            for (int i = 0; i < 150; i++) {
+                LockSupport.parkNanos(10_000_000);
+                var _ = single.submit(client(1), () -> "answered");
+            }
+            var newest = single.submit(client(1), () -> "answered");
+
+            assertThat(oldest).isCompletedExceptionally();
+            assertThatThrownBy(oldest::join).hasMessageContaining("overloaded");
+            assertThat(account.usedBytes()).isZero();
+            diskAnswers.complete(true);
+            assertThat(newest.join()).isEqualTo("answered");
+        }
+    }
+
+    @Test
     void aBacklogOfOverdueWorkCostsItsClientNoTurnsAndBegunWorkGoesFirst() {
         List<String> order = new CopyOnWriteArrayList<>();
         try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
