@@ -8,6 +8,7 @@ FROM eclipse-temurin:25-jre
 RUN useradd --system --uid 10001 kestrel && install -d -o kestrel -m 700 /var/lib/kestrel
 COPY kestrel /opt/kestrel/
 COPY lib /opt/kestrel/lib
+# Makes the ahead-of-time cache, unless the one in lib fits this image's JDK.
 RUN /opt/kestrel/kestrel train
 
 USER kestrel

@@ -48,7 +48,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [overload](overload.md): what happens when more is asked than can be done
 - [tail-latency](tail-latency.md): where the slowest appends spent their time
 - [gains](gains.md): ten steps timed against their parents, and which of them show
-- [warm-up](warm-up.md): why a first hot show and a new leader are slow, and the cache that each installation trains
+- [warm-up](warm-up.md): why a first hot show and a new leader are slow, and how every node comes by an ahead-of-time cache
 - [first-version](first-version.md): the first version that sold tickets, against which later ones are measured
 
 ## Storage

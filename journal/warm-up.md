@@ -79,3 +79,35 @@ mostly the benchmark's own code, and the two places in the example where an orde
 
 *Wrong guess:* that a small machine at a small scale stands for a large one. The compiler's work, about a core for the first minute, is the same at every scale. On 8 cores it
 fills the machine, and anything that lessens it looks like a large gain. On 32 it is a twentieth of the time. Less inlining may still suit a node on few cores.
+
+## Last: no step by the operator
+
+Benchmarks ran with the cache, and a user had it only after reading about `kestrel train`.
+
+| Option | |
+|---|---|
+| **`./kestrel dist` trains, and the release holds the cache** | It is there at the first start, also in a read-only installation. It adds 65 MB, and fits only the JDK that built the release. |
+| **Otherwise a node trains in the background, for its next start** | It delays nothing and needs no rights. The node's first run is without a cache. |
+| Train before the first start | Keeps the replacement of a lost voter waiting, as above. |
+| A second systemd unit that trains | Does nothing for a node that is started in any other way. Not built. |
+| The release brings its own Java runtime | The cache would always fit. But a release would be for one platform, and each security fix of the JDK would need a new one. Not built. |
+
+The node trains when it has been ready for 30 seconds, so never during a catch-up or a series of crashes. It asks the JVM whether the cache was accepted, and does
+not go by the file's presence: a runtime cut from the same JDK with `jlink` has the same version and rejects the cache. The training gets almost none of the node's
+environment, which may hold the real cluster's settings.
+
+*A trap:* Java 25 also keeps machine code in a cache, 682 method adapters in ours, and runs it without checking that the processor has its instructions (JDK-8388703).
+A cache that is made on one machine and used on another, as the container image's already was, could then crash a node. Others have reported that; we had only one kind of processor.
+That part of the cache is now turned off, and `ReleaseTest` checks it.
+
+Checked with three processes of an unpacked release, as a user who may not write to it, with settings files, TLS and the addresses 10.0.0.1 to 10.0.0.3. All shared 4 cores
+of a very busy machine. Neither systemd nor Docker could be run there.
+
+| Case | Result |
+|---|---|
+| The JDK that built it | All three used the release's cache at their first start. |
+| A runtime made with `jlink` | All started without it and shared one training of 52 s and 2.2 GB. Their next start used the new cache. |
+| One byte of the cache changed | All started without it, and replaced it in 86 s. |
+| The nodes killed during a training | It ended with them, and the next one removed its files. |
+| The cache cut short, or empty | The JVM started without it. |
+| `kestrel up --detach`, twice each | Ready after 6.0 and 5.0 s with the cache, and after 7.4 and 6.4 s without |

@@ -9,7 +9,7 @@ public final class LauncherFlags {
 
     public static void main(String[] arguments) {
         List<String> flags = switch (arguments[0]) {
-            case "node" -> JvmFlags.forSpeed(1);
+            case "node" -> JvmFlags.forProduction();
             case "bench" -> JvmFlags.forMeasuring();
             default -> JvmFlags.forLoad();
         };

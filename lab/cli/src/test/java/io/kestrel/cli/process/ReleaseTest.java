@@ -60,22 +60,27 @@ class ReleaseTest extends RealProcessTest {
         run(kestrel, "append", "SeatSold", "--tag", "seat:A1").succeeded();
         assertThat(run(kestrel, "read", "--tag", "seat:A1").succeeded().out()).contains("SeatSold");
         assertThat(run(kestrel, "down").succeeded().out()).contains("3 nodes");
+        assertThat(Guide.read(dir.resolve("data/logs/n1.log"))).contains("It uses the ahead-of-time cache");
         assertThat(run(kestrel, "bench").endedWith(1).err()).contains("needs a checkout");
 
-        assertNodesUseATrainedCacheUnlessItIsDamaged(release);
+        assertNodesUseTheReleasesCacheUnlessItIsDamaged(release);
     }
 
-    private void assertNodesUseATrainedCacheUnlessItIsDamaged(Path release) throws IOException {
+    private void assertNodesUseTheReleasesCacheUnlessItIsDamaged(Path release) throws IOException {
         // With this mode a JVM that cannot use its cache does not start.
         String node = "KESTREL_JAVA_OPTS='-Xms128m -Xmx128m %s' " + release.resolve("kestrel") + " node --help";
         String insisting = node.formatted("-XX:AOTMode=on -Xlog:aot");
-        run(release.resolve("kestrel").toString(), "train").succeeded();
         Path cache = list(release.resolve("lib")).stream()
                 .filter(file -> file.toString().endsWith(".aot"))
                 .findAny()
                 .orElseThrow();
         assertThat(run("sh", "-c", insisting).succeeded().out())
                 .contains(cache.getFileName().toString());
+        assertThat(run("sh", "-c", node.formatted("-XX:AOTMode=on -Xlog:aot+codecache*=debug"))
+                        .succeeded()
+                        .out())
+                .as("machine code in the cache would crash on a processor that lacks its instructions")
+                .doesNotContain("AOT code entries");
 
         byte[] bytes = Files.readAllBytes(cache);
         bytes[bytes.length / 3] ^= 1;
@@ -111,6 +116,7 @@ class ReleaseTest extends RealProcessTest {
     private static List<String> classesIn(Path release) throws IOException {
         Stream.Builder<String> names = Stream.builder();
         for (Path file : list(release.resolve("lib"))) {
+            if (file.toString().endsWith(".aot")) continue;
             try (var jar = new JarFile(file.toFile())) {
                 jar.stream().map(JarEntry::getName).forEach(names);
             }

@@ -116,7 +116,7 @@ public final class UpCommand implements Callable<Integer> {
                         Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT))
                 .detached(detach)
                 .secure(secure);
-        return fullSpeed ? options.jvmFlags(JvmFlags::trainedForSpeed) : options;
+        return options.jvmFlags(fullSpeed ? JvmFlags::trainedForSpeed : JvmFlags::forKeeping);
     }
 
     /** A cluster for this command to start, once the numbers that an operator gave have been checked. */

@@ -7,18 +7,23 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM's ahead-of-time cache for this installation: its classes, loaded and linked, and the profiles of a leader and a
  * follower under every kind of load. With it a node compiles all that when it starts, and not when it first needs it.
  *
- * <p>A cache fits one JDK and one set of jars, so it is made where they are installed. No answer depends on it, and a JVM
- * carries on without one that is missing, damaged or does not fit.
+ * <p>A cache fits one build of the JDK and one set of jars. A release comes with one for the JDK that built it, and on any
+ * other a node makes its own. No answer depends on it, and a JVM carries on without one that is missing, damaged or does not fit.
  */
 public final class AotCache {
+    /** Otherwise a cache holds machine code for the processor that made it, which Java 25 runs unchecked on any other. */
+    public static final List<String> FOR_ANY_PROCESSOR =
+            List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching", "-XX:-AOTStubCaching");
+
     /** On less, three nodes at once would take too long, or too much, and record a starved cluster. */
     private static final int LEAST_CORES = 4;
 
@@ -28,33 +33,80 @@ public final class AotCache {
 
     /** The flags that make a node use it. None if it has not been made. */
     public static List<String> flags() {
-        Path file = file();
-        if (file == null || !Files.isReadable(file)) return List.of();
-        return List.of(
+        return find().map(AotCache::flagsFor).orElse(List.of());
+    }
+
+    public static List<String> flagsFor(Path file) {
+        List<String> flags = new ArrayList<>(FOR_ANY_PROCESSOR);
+        flags.addAll(List.of(
                 "-XX:AOTCache=" + file,
                 "-XX:+VerifySharedSpaces",
                 "-XX:+UnlockExperimentalVMOptions",
-                "-XX:+AOTCompileEagerly");
+                "-XX:+AOTCompileEagerly"));
+        return List.copyOf(flags);
     }
 
-    /** Whether there could be one, and is not. */
-    private static boolean isMissing() {
-        return file() instanceof Path file
-                && !Files.exists(file)
-                && Runtime.getRuntime().availableProcessors() >= LEAST_CORES
-                && ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                                .getTotalMemorySize()
-                        >= LEAST_MEMORY_BYTES;
+    /** The newest, since a damaged one in a read-only installation is replaced by one elsewhere. */
+    public static Optional<Path> find() {
+        return places().stream()
+                .filter(Files::isReadable)
+                .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
     }
 
-    /** Runs {@code kestrel train}, which takes about half a minute. In a process of its own, so that this one stays as it is. */
-    public static void makeIfMissing() {
-        if (!isMissing()) return;
+    /**
+     * Where the cache may lie: beside the jars, or else in the user's folder for caches. Nowhere if {@code KESTREL_AOT} is
+     * {@code off}, or if the code is not in jars.
+     */
+    public static List<Path> places() {
+        List<Path> jars = Stream.of(NodeSpec.classPath().split(File.pathSeparator))
+                .map(Path::of)
+                .toList();
+        if ("off".equals(System.getenv("KESTREL_AOT")) || !jars.stream().allMatch(Files::isRegularFile))
+            return List.of();
+        String name = nameFor(jars);
+        return List.of(jars.getFirst().resolveSibling(name), userFolder().resolve(name));
+    }
+
+    private static String nameFor(List<Path> jars) {
+        var fits = new StringBuilder();
+        for (String property : List.of("java.vendor", "java.vm.version", "os.name", "os.arch"))
+            fits.append(System.getProperty(property));
+        // The JVM compares the jars' times in whole seconds, and an archive keeps no more than that.
+        for (Path jar : jars)
+            fits.append(jar.getFileName())
+                    .append(jar.toFile().length())
+                    .append(jar.toFile().lastModified() / 1000);
+        return "kestrel-%08x.aot".formatted(fits.toString().hashCode());
+    }
+
+    private static Path userFolder() {
+        if (System.getenv("CACHE_DIRECTORY") instanceof String ofSystemd && ofSystemd.startsWith("/"))
+            return Path.of(ofSystemd.split(":", 2)[0]);
+        if (System.getenv("XDG_CACHE_HOME") instanceof String given && given.startsWith("/"))
+            return Path.of(given, "kestrel");
+        return Path.of(System.getProperty("user.home"), ".cache", "kestrel");
+    }
+
+    /** Whether this machine has room for a training, and for so much else. */
+    public static boolean canTrainBeside(long otherBytes) {
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Runtime.getRuntime().availableProcessors() >= LEAST_CORES && memory >= LEAST_MEMORY_BYTES + otherBytes;
+    }
+
+    /** {@code kestrel train}, for a process of its own, so that this one stays as it is. */
+    public static List<String> trainingCommand() {
         List<String> command = new ArrayList<>(List.of(NodeSpec.java()));
-        command.addAll(JvmFlags.forLoad());
+        command.addAll(JvmFlags.forTraining());
         command.addAll(List.of("-cp", NodeSpec.classPath(), NodeSpec.MAIN_CLASS, "train"));
+        return command;
+    }
+
+    /** Gives a checkout what a release comes with. It takes about half a minute. */
+    public static void makeIfMissing() {
+        if (places().isEmpty() || find().isPresent() || !canTrainBeside(0)) return;
         try {
-            Process training = new ProcessBuilder(command)
+            Process training = new ProcessBuilder(trainingCommand())
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
@@ -64,23 +116,5 @@ public final class AotCache {
             System.err.println(
                     "Cannot run 'kestrel train', so nodes will compile their code as they go: " + e.getMessage());
         }
-    }
-
-    /** Null if {@code KESTREL_AOT} is {@code off}, if the code is not in jars, or if there is no folder to keep it in. */
-    public static @Nullable Path file() {
-        List<Path> jars = Stream.of(NodeSpec.classPath().split(File.pathSeparator))
-                .map(Path::of)
-                .toList();
-        if ("off".equals(System.getenv("KESTREL_AOT")) || !jars.stream().allMatch(Files::isRegularFile)) return null;
-        StringBuilder fits =
-                new StringBuilder(System.getProperty("java.vendor") + System.getProperty("java.vm.version"));
-        for (Path jar : jars)
-            fits.append(jar.getFileName())
-                    .append(jar.toFile().length())
-                    .append(jar.toFile().lastModified());
-        String name = "kestrel-%08x.aot".formatted(fits.toString().hashCode());
-
-        Path installed = jars.getFirst().resolveSibling(name);
-        return Files.exists(installed) || Files.isWritable(installed.getParent()) ? installed : null;
     }
 }

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** The JVM flags of node processes. */
 public final class JvmFlags {
+    /** The system property that lets a node make the {@link AotCache} in the background. */
+    public static final String SELF_TRAINING = "kestrel.selfTraining";
+
     private static final long MIB = 1 << 20;
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
@@ -53,7 +56,25 @@ public final class JvmFlags {
         return List.copyOf(flags);
     }
 
-    /** The same, once the {@link AotCache} has been made. */
+    /** For a node that has a machine to itself. */
+    public static List<String> forProduction() {
+        return selfTraining(forSpeed(1));
+    }
+
+    /** {@link #forTrying}, for a cluster that is kept and so is worth an {@link AotCache}. */
+    public static List<String> forKeeping(int nodes) {
+        List<String> flags = new ArrayList<>(forTrying(nodes));
+        flags.addAll(AotCache.flags());
+        return selfTraining(flags);
+    }
+
+    private static List<String> selfTraining(List<String> others) {
+        List<String> flags = new ArrayList<>(others);
+        flags.add("-D" + SELF_TRAINING + "=true");
+        return List.copyOf(flags);
+    }
+
+    /** {@link #forSpeed}, once the {@link AotCache} has been made. */
     public static List<String> trainedForSpeed(int nodes) {
         AotCache.makeIfMissing();
         return forSpeed(nodes);
@@ -64,6 +85,7 @@ public final class JvmFlags {
         List<String> flags = new ArrayList<>(required());
         flags.addAll(withoutPauses());
         flags.addAll(List.of("-Xmx768m", "-XX:-AlwaysPreTouch", "-XX:ActiveProcessorCount=4"));
+        flags.addAll(AotCache.FOR_ANY_PROCESSOR);
         return List.copyOf(flags);
     }
 

@@ -84,6 +84,7 @@ public final class NodeCommand implements Runnable {
                 options.http,
                 options.peer,
                 options.data.toAbsolutePath());
+        BackgroundTraining.startIfNeeded(() -> node.store().status().ready());
         // Only a signal or a fatal failure ends a node.
         var log = new StatusLog();
         while (true) {

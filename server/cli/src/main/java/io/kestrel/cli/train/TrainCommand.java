@@ -9,7 +9,9 @@ import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.cli.local.Reaper;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,14 +19,16 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 @Command(
         name = "train",
         description = {
             "Prepare this installation's nodes to be fast from their first second.",
-            "It runs a throwaway cluster on this machine for half a minute, and keeps the JVM's ahead-of-time cache beside the jars. Run it after installing a release or a JDK, before you start the node."
+            "It runs a throwaway cluster on this machine for half a minute, and keeps the JVM's ahead-of-time cache beside the jars. A release comes with one for the JDK that built it. On another JDK a node runs this by itself, for its next start; run it yourself to have the cache at the first."
         },
         footer = """
 
@@ -36,39 +40,75 @@ public final class TrainCommand implements Runnable {
     private static final String RECORDED = "n1";
     private static final Duration AS_FOLLOWER = Duration.ofSeconds(7);
     private static final Duration AS_LEADER = Duration.ofSeconds(15);
+    private static final int CACHES_KEPT = 3;
 
     @Override
     public void run() {
-        if (!(AotCache.file() instanceof Path cache)) {
-            throw new CommandFailure(
-                    ExitCode.FAILED,
-                    "There is nowhere to keep the cache. Run this as the user who owns the installation, with KESTREL_AOT unset.");
-        }
-        // Nodes that start together on one machine wait for one training.
+        Path cache = AotCache.places().stream()
+                .filter(TrainCommand::canWrite)
+                .findFirst()
+                .orElseThrow(
+                        () -> new CommandFailure(
+                                ExitCode.FAILED,
+                                "There is nowhere to keep the cache. Unset KESTREL_AOT, or set XDG_CACHE_HOME to a folder that this user may write."));
+        // Nodes on one machine share one training.
         try (var lock = FileChannel.open(
                         cache.resolveSibling("aot.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lock.lock()) {
-            if (!Files.exists(cache)) train(cache);
-            System.out.println("The cache is " + cache + ".");
+            Path found = AotCache.find().orElse(null);
+            if (found == null || !loads(found)) {
+                train(cache);
+                found = cache;
+            }
+            System.out.println("The ahead-of-time cache is " + found + ".");
         } catch (IOException e) {
             throw new CommandFailure(
                     ExitCode.FAILED, "Cannot make " + cache + ", so nodes will compile their code as they go: " + e);
         }
     }
 
+    private static boolean canWrite(Path cache) {
+        try {
+            return Files.isWritable(Files.createDirectories(cache.getParent()));
+        } catch (IOException readOnly) {
+            return false;
+        }
+    }
+
+    /** In this mode a JVM that cannot use its cache does not start. */
+    private static boolean loads(Path cache) throws IOException {
+        List<String> flags = new ArrayList<>(AotCache.flagsFor(cache));
+        flags.addAll(List.of("-XX:AOTMode=on", "-version"));
+        return java(flags, Redirect.DISCARD);
+    }
+
     private static void train(Path cache) throws IOException {
         System.err.println(
                 "Training the JVM's ahead-of-time cache, once for this installation. It takes half a minute ...");
-        Path scratch = Files.createTempDirectory("kestrel-train-");
-        Path draft = cache.resolveSibling("aot.draft");
+        // Always the same folder, so that what a killed training leaves is removed by the next.
+        Path scratch = cache.resolveSibling("aot.training");
+        Folders.delete(scratch);
+        Files.createDirectory(scratch);
         try {
             String recording = "-XX:AOTConfiguration=" + scratch.resolve("recording");
             record(scratch, recording);
+            Path draft = scratch.resolve("draft");
             create(recording, draft, scratch.resolve("create.log"));
             Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Folders.delete(scratch);
-            Files.deleteIfExists(draft);
+        }
+        removeOldCaches(cache.getParent());
+    }
+
+    /** Each release and each update of the JDK leaves one behind. A node that has one open keeps its contents. */
+    private static void removeOldCaches(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            List<Path> old = files.filter(file -> file.getFileName().toString().matches("kestrel-[0-9a-f]{8}\\.aot"))
+                    .sorted(Comparator.comparingLong(file -> -file.toFile().lastModified()))
+                    .skip(CACHES_KEPT)
+                    .toList();
+            for (Path file : old) Files.deleteIfExists(file);
         }
     }
 
@@ -93,19 +133,25 @@ public final class TrainCommand implements Runnable {
     }
 
     private static void create(String recording, Path draft, Path log) throws IOException {
-        List<String> command = new ArrayList<>(List.of(NodeSpec.java()));
-        command.addAll(JvmFlags.forTraining());
-        command.addAll(List.of("-XX:AOTMode=create", recording, "-XX:AOTCache=" + draft, "-cp", NodeSpec.classPath()));
-        Process creating = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        if (creating.onExit().join().exitValue() != 0) {
+        if (!java(List.of("-XX:AOTMode=create", recording, "-XX:AOTCache=" + draft), Redirect.to(log.toFile()))) {
             List<String> lines = Files.readAllLines(log);
             throw new IOException(String.join("\n", lines.subList(Math.max(0, lines.size() - 5), lines.size())));
         }
         try (var written = FileChannel.open(draft)) {
             written.force(true);
         }
+    }
+
+    /** Returns whether it succeeded. */
+    private static boolean java(List<String> flags, Redirect output) throws IOException {
+        List<String> command = new ArrayList<>(List.of(NodeSpec.java(), "-cp", NodeSpec.classPath()));
+        command.addAll(JvmFlags.forTraining());
+        command.addAll(flags);
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(output)
+                .start();
+        Reaper.watch(process);
+        return process.onExit().join().exitValue() == 0;
     }
 }
