@@ -142,3 +142,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With `log/` linked to another disk, copied segments arrived on the data folder's disk, from where they cannot be renamed. Found by reading. `CopiedFilesTest.aLogThatIsLinkedToAnotherPlaceIsCopiedThere`
 - `bench catchup --connect` ended at once, because it asked the absent voter, which had no HTTP address yet, for its metrics. No test.
 - Voters with 4 cores that were restarted under load committed a tenth of their rate for minutes. The resolve pool's two threads made every refusal themselves, while the compiler filled the machine. See [cold-restart](cold-restart.md). `FairPoolTest.theExcessOfAnOverloadIsRefusedWithoutAThreadOfThePool`
+- The ahead-of-time cache held machine code for the processor that made it, so a container image could have crashed on another. Found by reading, not by a run. `ReleaseTest`

@@ -107,6 +107,7 @@ of a very busy machine. Neither systemd nor Docker could be run there.
 |---|---|
 | The JDK that built it | All three used the release's cache at their first start. |
 | A runtime made with `jlink` | All started without it and shared one training of 52 s and 2.2 GB. Their next start used the new cache. |
+| About 130 appends a second meanwhile, once | p99 7.8 ms before the training, 9.8 during it and 10.1 after; the longest took 16, 76 and 34 ms. It was not tried under a heavy load. |
 | One byte of the cache changed | All started without it, and replaced it in 86 s. |
 | The nodes killed during a training | It ended with them, and the next one removed its files. |
 | The cache cut short, or empty | The JVM started without it. |

@@ -88,6 +88,11 @@ class ReleaseTest extends RealProcessTest {
         Files.write(cache, bytes);
         run("sh", "-c", insisting).endedWith(1);
         run("sh", "-c", node.formatted("")).succeeded();
+
+        String kestrel = release.resolve("kestrel").toString();
+        run(kestrel, "up", "--detach").succeeded();
+        run(kestrel, "down").succeeded();
+        assertThat(Guide.read(dir.resolve("data/logs/n1.log"))).contains("It has no ahead-of-time cache that fits");
     }
 
     private Path makeAndUnpack() throws IOException {
