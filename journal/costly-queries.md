@@ -39,7 +39,23 @@ That follows the rarest tag, but at 2.6 µs for each of its events, twenty times
 A walk that needs the very next block then still made a seek, which asks every run. It now steps there. That took the two large tags from 37 to 33 ms, and
 with the fault run's blocks of 8 postings from 1,596 to 107. Such counts had been a fifth of its nodes' processor time.
 
-A cache of decoded blocks would close the gap to memory for a tag that is asked for often, and was not built.
+## A cache of decoded blocks
+
+A rare tag lands in another block of the large one at each leap, so it pays a seek and 256 decoded postings for one answer. Decoding less could save 30% at most, and smaller
+blocks would not spare the seek. Only not reading the block closes the gap. Sealed blocks never change, so intersections now keep those that they have read, in a sorted map
+that is emptied when it is full. No other question uses it.
+
+`IntersectionBenchmark` asks about 500 rare tags in turn. Median ms by the clock on a busy machine, the range of five runs before and of two after:
+
+| | In memory | Files, before | Files, with the cache | Files, with a cache too small for the tag | The same memory, before |
+|---|--:|--:|--:|--:|--:|
+| A tag of 2,000 events and one of a million, no match | 0.30 to 0.36 | 7.2 to 8.3 | 0.58 to 0.69 | 7.8 to 7.9 | 3.9 to 6.3 |
+| Two tags of a million, no match | 19 to 29 | 38 to 51 | 36 to 40 | 46 to 49 | 41 to 62 |
+
+So the files cost twice what memory does while the large tag fits, at about 9 bytes an event, in at most 64 MiB. A first question, and a larger tag, still pay for each
+leap, and somewhat more than before, since they fill the cache in vain. A walk therefore stops adding once it has found the cache full. Two large tags gain nothing that shows.
+
+With keys that compared the tags' names, and not their hashes, a hit was slower: 1.1 and 1.8 ms. The name is now compared once, in the entry that was found.
 
 ## Together
 

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,6 +104,29 @@ class ReadCostTest {
                 .containsExactly(1, EVENTS - 1);
 
         assertThat(index.fileReads()).isLessThan(5);
+    }
+
+    @Test
+    void anIntersectionReadsNoBlockOfTheHugeTagTwice() {
+        Query query = Query.tagged("show:1", "fan:7");
+        assertThat(view.find(query, 0, 20_000, true, 50)).hasSize(40);
+        long reads = index.fileReads();
+        assertThat(reads).isGreaterThan(40);
+
+        assertThat(view.withoutFileReads().find(query, 0, 20_000, true, 50))
+                .containsExactly(
+                        LongStream.range(0, 40).map(n -> 19_507 - 500 * n).toArray());
+        assertThat(index.fileReads()).isEqualTo(reads);
+    }
+
+    @Test
+    void intersectionsKeepNoMoreBlocksThanTheirCacheHolds() {
+        Query query = Query.tagged("show:1", "fan:7");
+        assertThat(view.count(query, 0, ALL)).isEqualTo(120);
+        long reads = index.fileReads();
+
+        assertThat(view.count(query, 0, ALL)).isEqualTo(120);
+        assertThat(index.fileReads()).isGreaterThan(reads);
     }
 
     @Test

@@ -155,6 +155,11 @@ public record IndexOptions(
         return Math.max(memoryBytes / 16 * 5, memoryBytes - 880 * MIB);
     }
 
+    /** On top of {@code memoryBytes}, and taken only as intersections read the files. */
+    public long decodedBlockBytes() {
+        return Math.min(memoryBytes / 32, 64 * MIB);
+    }
+
     public long termBloomFilterBytes() {
         return Math.min(memoryBytes / 8, mostTagFilterBytes);
     }

@@ -119,6 +119,10 @@ public final class PostingBlock implements PostingRun {
         return size > 0 && after < position && position <= through();
     }
 
+    public long arrayBytes() {
+        return (long) Long.BYTES * (earlier.length + postings.length);
+    }
+
     public boolean isSealed() {
         return sealed;
     }

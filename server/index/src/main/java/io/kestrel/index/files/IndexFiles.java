@@ -50,6 +50,7 @@ public final class IndexFiles {
 
     public final TermBloomFilter termBloomFilter;
     public final TailCache tailCache;
+    public final DecodedBlockCache decodedBlocks;
 
     public IndexFiles(IndexStore database, IndexOptions options, long originPosition) {
         this.database = database;
@@ -61,6 +62,7 @@ public final class IndexFiles {
         this.tailCache = new TailCache(
                 options.tailCacheBytes(),
                 checkpoint == null ? originPosition : checkpoint.head().position());
+        this.decodedBlocks = new DecodedBlockCache(options.decodedBlockBytes());
         this.reads = new LongAdder();
         this.cachesOnly = new IndexFiles(this);
     }
@@ -70,6 +72,7 @@ public final class IndexFiles {
         this.recentTails = shared.recentTails;
         this.termBloomFilter = shared.termBloomFilter;
         this.tailCache = shared.tailCache;
+        this.decodedBlocks = shared.decodedBlocks;
         this.reads = shared.reads;
         this.cachesOnly = null;
     }

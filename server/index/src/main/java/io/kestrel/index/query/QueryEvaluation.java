@@ -111,8 +111,11 @@ final class QueryEvaluation implements AutoCloseable {
     private Cursor cursor(Query.Item item) {
         TypeFilter types = item.tags().isEmpty() ? null : filterFor(item.types());
         List<Cursor> required = new ArrayList<>(item.tags().size() + 1);
-        for (String tag : item.tags())
-            required.add(new TermCursor(history(Name.tag(tag)), types == null ? TypeFilter.ANY : types, walk));
+        for (String tag : item.tags()) {
+            var history = new TermHistory(
+                    Name.tag(tag), layers, files, this, item.tags().size() > 1);
+            required.add(new TermCursor(history, types == null ? TypeFilter.ANY : types, walk));
+        }
         if (types == null) {
             List<Cursor> alternatives = new ArrayList<>(item.types().size());
             for (String type : item.types())
@@ -136,7 +139,7 @@ final class QueryEvaluation implements AutoCloseable {
     }
 
     private TermHistory history(Name term) {
-        return new TermHistory(term, layers, files, this);
+        return new TermHistory(term, layers, files, this, false);
     }
 
     /** "Held on this fan, or sold on this fan" is "held or sold on this fan", which is a single list. */

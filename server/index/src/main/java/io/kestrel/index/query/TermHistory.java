@@ -17,13 +17,20 @@ final class TermHistory {
     private final Layers layers;
     private final IndexFiles files;
     private final QueryEvaluation question;
+    private boolean cachesBlocks;
     private @Nullable Seeker seeker;
+    /** Where the seeker stands. */
     private @Nullable PostingBlock lastSealed;
+
     private @Nullable Tail end;
     private @Nullable Tail whole;
 
-    /** @param question closes what this opens */
-    TermHistory(Name term, Layers layers, IndexFiles files, QueryEvaluation question) {
+    /**
+     * @param question closes what this opens
+     * @param cachesBlocks for an intersection, which reads many blocks for each answer. Other questions would only flush the cache.
+     */
+    TermHistory(Name term, Layers layers, IndexFiles files, QueryEvaluation question, boolean cachesBlocks) {
+        this.cachesBlocks = cachesBlocks;
         this.question = question;
         this.term = term;
         this.layers = layers;
@@ -78,9 +85,11 @@ final class TermHistory {
     private PostingBlock blockAt(long position) {
         PostingBlock newest = tailFor(position).block();
         if (position > newest.after()) return newest;
+        if (lastSealed != null && lastSealed.covers(position)) return lastSealed;
+        if (cachesBlocks && files.decodedBlocks.get(term, position) instanceof PostingBlock cached) return cached;
         if (seeker == null) seeker = question.newSeeker();
-        if (lastSealed == null || !lastSealed.covers(position))
-            lastSealed = files.sealedBlock(term, position, seeker, lastSealed);
+        lastSealed = files.sealedBlock(term, position, seeker, lastSealed);
+        cachesBlocks = cachesBlocks && files.decodedBlocks.put(term, lastSealed);
         return lastSealed;
     }
 
