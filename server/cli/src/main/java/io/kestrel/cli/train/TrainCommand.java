@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
@@ -69,7 +70,7 @@ public final class TrainCommand implements Runnable {
 
     private static boolean canWrite(Path cache) {
         try {
-            return Files.isWritable(Files.createDirectories(cache.getParent()));
+            return Files.isWritable(Files.createDirectories(Objects.requireNonNull(cache.getParent())));
         } catch (IOException readOnly) {
             return false;
         }
@@ -98,7 +99,7 @@ public final class TrainCommand implements Runnable {
         } finally {
             Folders.delete(scratch);
         }
-        removeOldCaches(cache.getParent());
+        removeOldCaches(Objects.requireNonNull(cache.getParent()));
     }
 
     /** Each release and each update of the JDK leaves one behind. A node that has one open keeps its contents. */
