@@ -55,6 +55,9 @@ that is emptied when it is full. No other question uses it.
 So the files cost twice what memory does while the large tag fits, at about 9 bytes an event, in at most 64 MiB. A first question, and a larger tag, still pay for each
 leap, and somewhat more than before, since they fill the cache in vain. A walk therefore stops adding once it has found the cache full. Two large tags gain nothing that shows.
 
+The first row's question over HTTP, to one real node that had just been restarted, took a median of 16.5 and 12.4 ms before, and 3.5 and 2.6 ms with the cache.
+Before the restart it took 2.2 and 1.1 ms. That is one node of each version, asked twice.
+
 With keys that compared the tags' names, and not their hashes, a hit was slower: 1.1 and 1.8 ms. The name is now compared once, in the entry that was found.
 
 ## Together
