@@ -153,7 +153,7 @@ public final class EventIndex implements AutoCloseable {
      * the files hold.
      *
      * @param following gives the log's batches after that head, in order
-     * @return empty if this index has not passed through that head, has no digest, or has seen the rules change since
+     * @return empty if this index has not passed through that head, has no digest, or has forgotten a change of the rules since
      */
     public OptionalLong digestAt(ChainHead earlier, Supplier<@Nullable Batch> following) {
         IndexHead end = memory.end();
@@ -162,8 +162,10 @@ public final class EventIndex implements AutoCloseable {
         ChainHead reached = earlier;
         while (reached.isBefore(end.chain())) {
             Batch batch = following.get();
-            if (batch == null || !reached.accepts(batch) || changesRules(batch)) return OptionalLong.empty();
-            digest -= BatchDigest.of(batch, typeCodes);
+            if (batch == null || !reached.accepts(batch)) return OptionalLong.empty();
+            OptionalLong ofRules = changesRules(batch) ? memory.digestOfRuleChange(batch.head()) : OptionalLong.of(0);
+            if (ofRules.isEmpty()) return ofRules;
+            digest -= BatchDigest.of(batch, typeCodes) + ofRules.getAsLong();
             reached = batch.head();
         }
         return reached.equals(end.chain()) ? OptionalLong.of(digest) : OptionalLong.empty();

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -147,7 +148,28 @@ class CopiedIndexTest {
     }
 
     @Test
-    void thereIsNoDigestForAnotherLogOrAcrossAChangeOfRules() {
+    void aWitnessGivesTheSameDigestAfterTheRulesHaveChanged() {
+        var log = new History(ChainHead.EMPTY);
+        try (var witness = open("changing")) {
+            Map<ChainHead, OptionalLong> atTheTime = new LinkedHashMap<>();
+            for (int most = 1; most <= 5; most++) {
+                var rule = new Rule("few", "seat:", true, List.of("Sold"), List.of(), most);
+                log.commit(Map.of(), List.of(new ControlRecord.RuleAdded(rule)));
+                witness.add(log.batches.getLast());
+                witness.add(log.append("key" + most, Event.of("Sold", "seat:" + most)));
+                atTheTime.put(log.head(), witness.digestAt(log.head(), () -> null));
+            }
+            atTheTime.forEach((earlier, then) -> {
+                var later = log.batches.stream().dropWhile(batch -> !earlier.accepts(batch));
+                assertThat(witness.digestAt(earlier, later.iterator()::next))
+                        .isPresent()
+                        .isEqualTo(then);
+            });
+        }
+    }
+
+    @Test
+    void thereIsNoDigestForAnotherLogOrAcrossAChangeOfRulesBeforeTheStart() {
         try (var witness = open("witness")) {
             var foreign = new ChainHead(head.position(), ChainHead.EMPTY.hash(), head.timestampMillis());
             assertThat(witness.digestAt(foreign, after(head)::next)).isEmpty();

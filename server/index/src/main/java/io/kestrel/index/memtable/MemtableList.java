@@ -36,6 +36,7 @@ public final class MemtableList {
     private final TypeCodes typeCodes;
     private final Runnable requireSound;
     private final BatchDigest batchDigest;
+    private final RecentRuleChanges ruleChanges = new RecentRuleChanges();
     private final NameGroup scratch = new NameGroup();
 
     private final ReentrantLock lock = new ReentrantLock();
@@ -124,6 +125,11 @@ public final class MemtableList {
         }
     }
 
+    /** What the batch that ends there added to the digest by changing rules. Empty if that is no longer known. */
+    public OptionalLong digestOfRuleChange(ChainHead batchEnd) {
+        return ruleChanges.of(batchEnd);
+    }
+
     private IndexHead addControlRecords(Batch batch) {
         long closedKeys = end.closedKeys();
         RuleSet rules = end.rules();
@@ -139,7 +145,11 @@ public final class MemtableList {
             }
         }
         long added = batchDigest.finish(batch);
-        if (changesRules) added += ContentDigest.ofRules(rules) - ContentDigest.ofRules(end.rules());
+        if (changesRules) {
+            long change = ContentDigest.ofRules(rules) - ContentDigest.ofRules(end.rules());
+            ruleChanges.add(batch.head(), change);
+            added += change;
+        }
         OptionalLong before = end.digest();
         return new IndexHead(
                 batch.head(),
