@@ -57,7 +57,7 @@ public final class ContentCheck {
     public static void require(Path folder, IndexOptions options, ChainHead head, long digest, Runnable onProgress) {
         requireThat(Files.exists(folder.resolve("CURRENT")), "it has no manifest");
         // A scan does not read the filters, and a look-up believes them.
-        List<String> damaged = IndexScrubber.damagedFilesIn(folder);
+        List<String> damaged = IndexScrubber.damagedFilesIn(folder, onProgress);
         if (!damaged.isEmpty()) throw new DamagedIndexException(damaged.getFirst());
         onProgress.run();
         try (var store = new RocksStore(folder, options)) {

@@ -59,12 +59,18 @@ public final class IndexScrubber {
     }
 
     public static List<String> damagedFilesIn(Path folder) {
+        return damagedFilesIn(folder, () -> {});
+    }
+
+    /** @param beforeEachFile may throw to end this */
+    public static List<String> damagedFilesIn(Path folder, Runnable beforeEachFile) {
         if (!Files.isDirectory(folder)) return List.of();
         NativeLibrary.load();
         List<String> damaged = new ArrayList<>();
         if (!RocksManifest.isSound(folder)) damaged.add(folder + ": its manifest is missing or damaged");
         try (var tables = Files.newDirectoryStream(folder, "*.sst")) {
             for (Path table : tables) {
+                beforeEachFile.run();
                 try {
                     SstCheck.verify(table.toString());
                 } catch (RocksDBException e) {

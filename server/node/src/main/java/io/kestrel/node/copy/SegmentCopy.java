@@ -130,6 +130,7 @@ final class SegmentCopy {
         long deadline = 2 * System.nanoTime() - startNanos;
         for (; indexCopy.isRunning() && System.nanoTime() - deadline < 0; LockSupport.parkNanos(ASK_EVERY_NANOS))
             requireBacking(listing.last(), voters);
+        indexCopy.close();
         // The node stops counting for a moment while the files are put in place, so the others must not need it.
         requireBacking(listing.last(), voters);
         return new VerifiedSegments(
