@@ -83,6 +83,13 @@ public final class EventPack extends PackedEvents {
             add(log.eventRecord(position), 0, position);
         }
 
+        /** Adds nothing, and returns false, if reading the event might mean waiting for the disk. */
+        public boolean addIfCached(SegmentLog log, long position) {
+            byte[] record = log.cachedEventRecord(position);
+            if (record != null) add(record, 0, position);
+            return record != null;
+        }
+
         private void add(byte[] source, int at, long position) {
             int length = EventRecord.length(source, at);
             if (size == positions.length) expect(size + 1, mostBytes - sizeBytes());

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -181,6 +182,10 @@ public final class SegmentLog implements AutoCloseable {
 
     byte[] eventRecord(long position) {
         return reader.eventRecord(position);
+    }
+
+    byte @Nullable [] cachedEventRecord(long position) {
+        return reader.cachedEventRecord(position);
     }
 
     /** The chained batch that holds {@code position}. */

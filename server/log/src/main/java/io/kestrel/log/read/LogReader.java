@@ -139,11 +139,19 @@ public final class LogReader {
 
     /** A verified {@link EventRecord}, at the start of the array. */
     public byte[] eventRecord(long position) {
-        return read(
+        byte[] record = read(
                 By.POSITION,
                 position,
                 Proof.REQUIRED,
                 (records, offsets) -> eventAt(records, offsets.event(position), position));
+        // Opening may wait, so it is done here on behalf of the reads that must not.
+        catalog.files.nonBlocking.open(catalog.ofPosition(position), catalog.segments());
+        return record;
+    }
+
+    /** The same, or null if that might mean waiting. */
+    public byte @Nullable [] cachedEventRecord(long position) {
+        return position <= catalog.tip().chain().position() ? CachedEventReader.read(catalog, position) : null;
     }
 
     public static @Nullable RecordHeader headerAt(FileChannel records, int offset, long index) throws IOException {

@@ -2,9 +2,11 @@ package io.kestrel.log.segment;
 
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.NonBlockingFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finished segment's offsets on disk: {@code offset:4 checksum:4} for each event, then {@code offset:4 eventsThrough:4
@@ -14,6 +16,9 @@ import java.util.Arrays;
 public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, long segmentDigest) implements Offsets {
     static final int EVENT_BYTES = 8;
     static final int ENTRY_BYTES = 12;
+
+    /** An event's row, and the offset that begins the next. */
+    private static final int EXTENT_BYTES = EVENT_BYTES + Integer.BYTES;
 
     @Override
     public int entry(long index) throws IOException {
@@ -27,7 +32,22 @@ public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, l
 
     @Override
     public Extent event(long position) throws IOException {
-        byte[] bytes = bytesAt((position - segment.firstPosition()) * EVENT_BYTES, EVENT_BYTES + Integer.BYTES);
+        return extentIn(bytesAt(eventAt(segment, position), EXTENT_BYTES), segmentDigest);
+    }
+
+    /** As {@link #event}, but null if the page cache does not have it. */
+    public static @Nullable Extent cachedEvent(
+            NonBlockingFile file, Segment segment, long segmentDigest, long position) {
+        return file.read(eventAt(segment, position), EXTENT_BYTES) instanceof byte[] bytes
+                ? extentIn(bytes, segmentDigest)
+                : null;
+    }
+
+    private static long eventAt(Segment segment, long position) {
+        return (position - segment.firstPosition()) * EVENT_BYTES;
+    }
+
+    private static Extent extentIn(byte[] bytes, long segmentDigest) {
         return new Extent(
                 Bytes.getInt(bytes, 0),
                 Bytes.getInt(bytes, EVENT_BYTES),

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class OpenFiles implements Closeable {
     private record Key(Segment segment, boolean offsetIndex) {}
 
+    public final NonBlockingFiles nonBlocking;
+
     private final Path directory;
     private final int capacity;
     private final Map<Key, FileChannel> open = new ConcurrentHashMap<>();
@@ -28,6 +30,7 @@ public final class OpenFiles implements Closeable {
     OpenFiles(Path directory, int capacity) {
         this.directory = directory;
         this.capacity = capacity;
+        this.nonBlocking = new NonBlockingFiles(directory);
     }
 
     public FileChannel records(Segment segment) throws IOException {
@@ -41,6 +44,7 @@ public final class OpenFiles implements Closeable {
     /** Call after a segment's files may have been removed or replaced. */
     public synchronized void forget(Segment segment) throws IOException {
         forgotten = forgotten + 1;
+        nonBlocking.forget(segment);
         close(new Key(segment, false));
         close(new Key(segment, true));
     }
@@ -48,6 +52,7 @@ public final class OpenFiles implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         closed = true;
+        nonBlocking.close();
         while (!oldestFirst.isEmpty()) close(oldestFirst.getFirst());
     }
 

@@ -33,7 +33,7 @@ public final class PageReader {
         this(view, applied, budgetBytes, false);
     }
 
-    /** Where another would read a file, or have a large answer, this one throws {@link OutOfTimeException}. */
+    /** Where another would wait for the disk, or have a large answer, this one throws {@link OutOfTimeException}. */
     static PageReader fromMemory(IndexView view, AppliedLog applied) {
         return new PageReader(view.withoutFileReads(), applied, SMALL_ANSWER_BYTES, true);
     }
@@ -82,8 +82,8 @@ public final class PageReader {
         for (; done < wanted && bytesLeft > 0; done++) {
             int before = events.sizeBytes();
             if (batchFor(positions, done) instanceof Batch whole) events.add(whole, positions[done]);
-            else if (memoryOnly) throw new OutOfTimeException();
-            else applied.addStoredEvent(events, positions[done]);
+            else if (!memoryOnly) applied.addStoredEvent(events, positions[done]);
+            else if (!applied.addCachedEvent(events, positions[done])) throw new OutOfTimeException();
             bytesLeft -= FRAMING_BYTES + events.sizeBytes() - before;
         }
         if (memoryOnly && bytesLeft <= 0) throw new OutOfTimeException();

@@ -80,7 +80,7 @@ public final class Reads {
         return true;
     }
 
-    /** Null if it would have to wait: for a head, for a file, or for a long walk. Failures too are left to the usual way. */
+    /** Null if it would have to wait: for a head, for the disk, or for a long walk. Failures too are left to the usual way. */
     private @Nullable ReadResult fromMemory(Read read) {
         if (!(read.consistency() instanceof Consistency.AtLeast(Position least))
                 || !readiness.isReady()

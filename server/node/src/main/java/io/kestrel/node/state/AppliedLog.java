@@ -117,6 +117,11 @@ public final class AppliedLog {
         pack.add(log, position);
     }
 
+    /** The same if the page cache has the event. Returns whether it had. */
+    public boolean addCachedEvent(EventPack.Builder pack, long position) {
+        return pack.addIfCached(log, position);
+    }
+
     /** Only for batches through {@link #durableHead()}. */
     BatchCursor storedBatchesAfter(ChainHead after) {
         return log.batchesAfter(after);

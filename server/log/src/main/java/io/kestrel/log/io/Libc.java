@@ -1,0 +1,78 @@
+package io.kestrel.log.io;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+
+/** The few calls of Linux's C library that Java lacks. Each is linked on first use, and fails as C does, with -1. */
+final class Libc {
+    private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
+
+    private static final class Handles {
+        static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+        static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+        static final MethodHandle ADVISE =
+                link("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle READ =
+                link("preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+
+        private static MethodHandle link(String name, FunctionDescriptor signature) {
+            Linker linker = Linker.nativeLinker();
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        }
+    }
+
+    private Libc() {}
+
+    /** Also fails on another system, on a file system of Java's own, and with a C library that is too old. */
+    static int openForReading(Path file) {
+        if (!file.getFileSystem().equals(FileSystems.getDefault()) || !"Linux".equals(System.getProperty("os.name")))
+            return -1;
+        try (Arena arena = Arena.ofConfined()) {
+            return (int) Handles.OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY_CLOSE_ON_EXEC);
+        } catch (Throwable notLinked) {
+            return -1;
+        }
+    }
+
+    static void close(int descriptor) {
+        try {
+            int _ = (int) Handles.CLOSE.invokeExact(descriptor);
+        } catch (Throwable e) {
+            throw new IllegalStateException("close", e);
+        }
+    }
+
+    static void advise(int descriptor, int advice) {
+        try {
+            int _ = (int) Handles.ADVISE.invokeExact(descriptor, 0L, 0L, advice);
+        } catch (Throwable e) {
+            throw new IllegalStateException("posix_fadvise", e);
+        }
+    }
+
+    /** Reads into the start of {@code target}, and returns how many bytes. */
+    static int read(int descriptor, long offset, byte[] target, int flags) {
+        try (Arena arena = Arena.ofConfined()) {
+            // One block holds a struct iovec, and then the buffer that it points to.
+            long vectorBytes = 2L * Long.BYTES;
+            MemorySegment block = arena.allocate(vectorBytes + target.length, Long.BYTES);
+            block.set(JAVA_LONG, 0, block.address() + vectorBytes);
+            block.set(JAVA_LONG, Long.BYTES, target.length);
+            int read = (int) (long) Handles.READ.invokeExact(descriptor, block, 1, offset, flags);
+            if (read > 0) MemorySegment.copy(block, JAVA_BYTE, vectorBytes, target, 0, read);
+            return read;
+        } catch (Throwable e) {
+            throw new IllegalStateException("preadv2", e);
+        }
+    }
+}
