@@ -17,9 +17,16 @@ record Census(Verdict verdict) {
     private static final List<String> MUST_OCCUR_WITH_LIMITS =
             List.of("answers: Declined", "rule changes: acknowledged");
 
+    /**
+     * Faults make a sound run skip errands too: up to 42% at 120,000 a second, and more in a short round that is mostly an
+     * outage. So this tells "almost none of the load" from "some", at any rate.
+     */
+    private static final int LEAST_PERCENT_STARTED = 25;
+
     void count(Fact fact) {
         switch (fact) {
             case Fact.Request request -> count(request);
+            case Fact.Offered load -> requireEnoughOf(load);
             case Fact.Reading reading -> verdict.tally("reads: " + name(reading.reach()), 1);
             case Fact.Abandon abandon -> verdict.tally("abandon: " + name(abandon.answer()), 1);
             case Fact.RuleChange change ->
@@ -47,6 +54,16 @@ record Census(Verdict verdict) {
         long missed = verdict.tallied(MISSED);
         verdict.require(
                 Promise.THE_RUN_HAD_TEETH, hit > 2 * missed, () -> hit + " faults hit and " + missed + " missed");
+    }
+
+    private void requireEnoughOf(Fact.Offered load) {
+        verdict.tally("errands: due", load.due());
+        verdict.tally("errands: started", load.started());
+        verdict.require(
+                Promise.THE_RUN_HAD_TEETH,
+                100 * load.started() >= LEAST_PERCENT_STARTED * load.due(),
+                () -> "under %d%% of the load was offered: %s. Give the run more cores, or a lower rate."
+                        .formatted(LEAST_PERCENT_STARTED, load.describe()));
     }
 
     private void count(Fact.Request request) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "fact")
 @JsonSubTypes({
     @JsonSubTypes.Type(Fact.Began.class),
+    @JsonSubTypes.Type(Fact.Offered.class),
     @JsonSubTypes.Type(Fact.Logged.class),
     @JsonSubTypes.Type(Fact.Request.class),
     @JsonSubTypes.Type(Fact.Abandon.class),
@@ -37,6 +38,18 @@ public sealed interface Fact {
      * @param withLimits whether the load has limits and rules
      */
     record Began(long seed, long earlierEvents, boolean faultsKnown, boolean withLimits) implements Fact {}
+
+    /**
+     * How many errands the run's rate called for, and how many its clients started.
+     *
+     * @param heldBack those that still waited for the run's own threads when the load ended
+     */
+    record Offered(long due, long started, long heldBack) implements Fact {
+        public String describe() {
+            return "of %,d errands due, %,d started, %,d were skipped as too many were open, and %,d were still held back"
+                    .formatted(due, started, due - started - heldBack, heldBack);
+        }
+    }
 
     /** An event of the log as it was read at the end. The digest covers all that its sender gave it. */
     record Logged(long position, long timestamp, String type, List<String> tags, long digest) implements Fact {}

@@ -76,7 +76,7 @@ public final class Torture {
             }
             progress.accept("The load has ended. Every fault must be healed now.");
             workload.settle(TIME_TO_SETTLE);
-            progress.accept(workload.describePace());
+            progress.accept(workload.offered().describe());
             workload.awaitSubscribers(TIME_TO_SETTLE);
             workload.recordLogs(TIME_TO_SETTLE);
         }
@@ -114,7 +114,7 @@ public final class Torture {
             Duration patience = whole ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
             narrator.accept("settling every call");
             workload.settle(patience);
-            narrator.accept(workload.describePace());
+            narrator.accept(workload.offered().describe());
             workload.awaitSubscribers(patience);
             if (whole) nemesis.damageUnread();
             narrator.accept("reading every node's log");

@@ -45,6 +45,14 @@ class CheckerTest {
         assertThat(Script.sound().judge(folder).broken()).isEmpty();
     }
 
+    @Test
+    void aQuarterOfTheLoadIsEnough() throws IOException {
+        Script script = Script.sound();
+        script.add(new Fact.Offered(1_000, 250, 0));
+
+        assertThat(script.judge(folder).broken()).isEmpty();
+    }
+
     @ParameterizedTest
     @MethodSource("lies")
     void aLieBreaksItsPromise(Lie lie) throws IOException {
@@ -145,7 +153,15 @@ class CheckerTest {
                 new Lie(
                         Promise.THE_RUN_HAD_TEETH,
                         "faults that missed",
-                        s -> s.add(new Fact.Injected("freeze", "", 0, 0, false))));
+                        s -> s.add(new Fact.Injected("freeze", "", 0, 0, false))),
+                new Lie(
+                        Promise.THE_RUN_HAD_TEETH,
+                        "clients that held most errands back",
+                        s -> s.add(new Fact.Offered(1_000, 249, 751))),
+                new Lie(
+                        Promise.THE_RUN_HAD_TEETH,
+                        "clients that skipped most errands",
+                        s -> s.add(new Fact.Offered(1_000, 249, 0))));
     }
 
     private static Stream<Lie> aboutAnswers() {

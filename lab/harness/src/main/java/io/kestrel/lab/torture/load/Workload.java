@@ -2,6 +2,7 @@ package io.kestrel.lab.torture.load;
 
 import io.kestrel.client.NodeHandle;
 import io.kestrel.client.Subscription;
+import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.model.Position;
@@ -110,10 +111,8 @@ public final class Workload implements AutoCloseable {
     }
 
     /** How much of the load was really offered, once it has settled. */
-    public String describePace() {
-        long skipped = errandsDue.sum() - errandsStarted.sum() - errandsHeldBack.sum();
-        return "of %,d errands due, %,d started, %,d were skipped as too many were open, and %,d were still held back"
-                .formatted(errandsDue.sum(), errandsStarted.sum(), skipped, errandsHeldBack.sum());
+    public Fact.Offered offered() {
+        return new Fact.Offered(errandsDue.sum(), errandsStarted.sum(), errandsHeldBack.sum());
     }
 
     /** For membership changes and other things that are no part of the history. */
@@ -150,6 +149,7 @@ public final class Workload implements AutoCloseable {
         calls.giveUp();
         Patience.within(limit, () -> errandsUnderWay.get() == 0);
         calls.recordRemembered();
+        history.record(offered());
     }
 
     public void awaitSubscribers(Duration limit) {
