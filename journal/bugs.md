@@ -143,3 +143,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - `bench catchup --connect` ended at once, because it asked the absent voter, which had no HTTP address yet, for its metrics. No test.
 - Voters with 4 cores that were restarted under load committed a tenth of their rate for minutes. The resolve pool's two threads made every refusal themselves, while the compiler filled the machine. See [cold-restart](cold-restart.md). `FairPoolTest.theExcessOfAnOverloadIsRefusedWithoutAThreadOfThePool`
 - The ahead-of-time cache held machine code for the processor that made it, so a container image could have crashed on another. Found by reading, not by a run. `ReleaseTest`
+- `torture` passed even if its own clients were so starved that they offered almost none of the load. `CheckerTest`, "clients that held most errands back"
+- On two cores the planted "acknowledgement before sync" was not reported as lost data: the store saw the loss by its voters' floors, and stopped. The test was at fault. `PlantedBugTest`

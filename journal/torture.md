@@ -78,7 +78,13 @@ and the loads are what they were.
 
 The first planted "acknowledgement before sync" simply never synced. The store noticed the loss at its next start and
 stopped, as it should, so the run failed for want of healing and not for lost data. The bug now also removes what
-lets the store notice.
+lets the store notice. That came to include a voter's floor: on two cores the power failed before the first segment was full, so
+the whole log was lost, and voters that had promised a floor rightly elected nobody (seeds 216426652 and 708446270). The
+test's first fault now also waits for 100 acknowledged appends, so that a slow machine has something to lose.
+
+A run used to pass however little of its load it had offered. It must now start a quarter of the errands that were due. Half
+would be too near to sound runs: one at 120,000 a second started 58%, and a short round on two cores that was mostly an outage 65%.
+Counting only those held back would not do, since a backlog of them is skipped as soon as it is let go.
 
 The planted fresh read that does not wait for its head went uncaught on seeds 907738132 and 180386351: a delayed link
 slows the leader's answer as much as its entries, so the follower was seldom behind. The run lacked a fault, and now has

@@ -48,7 +48,8 @@ public enum Promise {
     HEALTHY_MAJORITY_SERVES(12, "beside a healthy majority, commits pause for two seconds at most"),
     /** Not a promise of the store, but of the run: without it a pass would mean nothing. */
     THE_RUN_HAD_TEETH(
-            -1, "the load was offered, the faults hit, and the run saw commits, conflicts, declines, duplicates, reads and deliveries");
+            -1,
+            "the load was offered, the faults hit, and the run saw commits, conflicts, declines, duplicates, reads and deliveries");
 
     private final int number;
     private final String wording;

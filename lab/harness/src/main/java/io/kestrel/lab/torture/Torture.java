@@ -38,6 +38,16 @@ public final class Torture {
 
     /** Stops at the first round with a violation, and keeps that round's folder. */
     public static Verdict run(TortureOptions options, Consumer<String> progress) throws IOException {
+        return run(options, 0, progress);
+    }
+
+    /**
+     * For a round of a few seconds, which on a slow machine could be over before its clients have got going.
+     *
+     * @param appendsBeforeFaults how many must have been acknowledged before the first fault
+     */
+    public static Verdict run(TortureOptions options, int appendsBeforeFaults, Consumer<String> progress)
+            throws IOException {
         var total = new Verdict();
         long rounds = Math.ceilDiv(options.length().toMillis(), LONGEST_ROUND.toMillis());
         for (int i = 0; i < rounds && total.passed(); i++) {
@@ -54,7 +64,7 @@ public final class Torture {
                             round.secure() ? ", TLS and tokens" : "",
                             round.folder()));
             Folders.delete(round.folder());
-            playRound(round, progress);
+            playRound(round, appendsBeforeFaults, progress);
             total.add(judge(round, progress));
         }
         return total;
@@ -88,7 +98,8 @@ public final class Torture {
         return Checker.judge(roundFolder.resolve(HISTORY));
     }
 
-    private static void playRound(TortureOptions round, Consumer<String> progress) throws IOException {
+    private static void playRound(TortureOptions round, int appendsBeforeFaults, Consumer<String> progress)
+            throws IOException {
         var dice = RoundDice.of(round.seed());
         try (var history = new HistoryWriter(round.folder().resolve(HISTORY));
                 var timeline =
@@ -107,6 +118,9 @@ public final class Torture {
             };
             var nemesis = new Nemesis(rig, workload, history, round.faults(), round.edition(), dice, narrator);
             begin(round, workload, history, true);
+            if (!Patience.within(TIME_TO_SETTLE, () -> workload.commits() >= appendsBeforeFaults))
+                throw new ClusterException(
+                        "Before any fault, only " + workload.commits() + " appends were acknowledged.");
             boolean whole = nemesis.rage(round.length())
                     && nemesis.swapASegment(dice.swappedSegment())
                     && nemesis.forkALog(dice.forkedLog());

@@ -13,9 +13,10 @@ enum Bug {
             new Gutted("log.write.ActiveSegmentFile", "sync"),
             // It syncs only when a segment is full.
             new Preceded("log.write.ActiveSegmentFile", "switchTo", "cutAtEnd"),
-            // Without these two the store notices the loss and stops, which is a slower thing to wait for.
+            // Without these three the store notices the loss and stops, which is a slower thing to wait for.
             new Gutted("log.write.SyncMark", "raiseTo"),
-            new Gutted("consensus.folder.DataFolder", "saveCheckpoint")),
+            new Gutted("consensus.folder.DataFolder", "saveCheckpoint"),
+            new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     REJOIN_RULES_OFF(Fault.AMNESIA, Promise.DURABLE, new Gutted("consensus.rejoin.Standing", "trusted", 1)),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
     /** Every key passes for one that was never sent before. */

@@ -23,6 +23,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class PlantedBugTest {
+    /** A fault that strikes a cluster with nothing to lose brings out no bug. */
+    private static final int APPENDS_BEFORE_FAULTS = 100;
+
     @TempDir
     Path folder;
 
@@ -45,7 +48,7 @@ class PlantedBugTest {
                 List.of(BugPlanter.flagFor(bug, folder)),
                 false);
 
-        Verdict verdict = Torture.run(options, _ -> {});
+        Verdict verdict = Torture.run(options, APPENDS_BEFORE_FAULTS, _ -> {});
 
         assertThat(verdict.broken()).as("seed %d:%n%s", seed, verdict.report()).contains(bug.breaks);
         assertThat(Torture.recheck(folder.resolve("seed-" + seed)).broken()).isEqualTo(verdict.broken());

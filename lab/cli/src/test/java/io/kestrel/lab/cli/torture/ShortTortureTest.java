@@ -21,7 +21,9 @@ class ShortTortureTest {
         int exitCode = Main.run(out, out, "torture", "--minutes", "0.5", "--rate", "200", "--dir", "target/torture");
 
         assertThat(exitCode).as(output.toString()).isZero();
-        assertThat(output.toString()).as("the checker was told how much load was offered").contains("errands: started");
+        assertThat(output.toString())
+                .as("the checker was told how much load was offered")
+                .contains("errands: started");
     }
 
     @Test
