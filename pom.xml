@@ -34,7 +34,6 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <tests.moreFlags/>
   </properties>
 
   <dependencyManagement>
@@ -263,7 +262,6 @@
             <argLine>
               -Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
               -Dcom.google.protobuf.use_unsafe_pre22_gencode=true -Dorg.slf4j.simpleLogger.defaultLogLevel=warn
-              ${tests.moreFlags}
             </argLine>
             <!-- Tests start node processes on their own class path. -->
             <useManifestOnlyJar>false</useManifestOnlyJar>

@@ -41,19 +41,6 @@
   </dependencies>
 
   <profiles>
-    <!-- Where cores are few, the optimising compiler takes those that the tests' nodes need, and never pays that back. -->
-    <profile>
-      <id>few-cores</id>
-      <activation>
-        <property>
-          <name>fewCores</name>
-          <value>true</value>
-        </property>
-      </activation>
-      <properties>
-        <tests.moreFlags>-XX:TieredStopAtLevel=1</tests.moreFlags>
-      </properties>
-    </profile>
     <!-- Gathers the program and the lab in target/lib, for the launcher. -->
     <profile>
       <id>dist</id>
