@@ -89,3 +89,12 @@ Counting only those held back would not do, since a backlog of them is skipped a
 The planted fresh read that does not wait for its head went uncaught on seeds 907738132 and 180386351: a delayed link
 slows the leader's answer as much as its entries, so the follower was seldom behind. The run lacked a fault, and now has
 it: one follower's disk stalls while its links stay fast.
+
+## The suite on two cores
+
+Running the process tests' own JVM without its optimising compiler gained nothing that two machines could tell apart (`HealingTest` 445 s against 493 s,
+`ReadReplicaTest` 183 s against 182 s), so it is not done. An archive of classes took a node's start from 2.1 to 1.5 s of processor time in one trial. It needs the tests' classes in a jar, and is not built.
+
+Seed 658578014 of `ShortTortureTest`, without that compiler and on two cores that other work shared, had 15 late answers. The load began at 8.8 s and the log had 500 events
+at 11.8 s, yet the clients noted no answer of a voter, on any route, before 13 s. The first HTTP answers of all three voters were noted together at 16.6 s, one of them for an append that was
+stamped at 10.2 s. That points to the run's own process loading classes, and not to the nodes, but no profile has confirmed it. The next step is to use each route once before the load begins.
