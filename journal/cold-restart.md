@@ -4,6 +4,8 @@
 After 4.7 million appends all three were killed, and their page caches dropped. From then on they committed 1,000 to 4,700 a second, for the 170 s
 that were left. An earlier run had fallen to under 700. No promise was broken, and the excess was refused, but the cluster did not come back.
 
+**Where it stands.** It now mostly comes back after a minute. In one run of seven it had not after 95 s, so the collapse is shorter, and [not gone](#what-is-left).
+
 ## The cause
 
 Three things met. The figures are the leader's, from async-profiler, `/proc/PID/task/*/schedstat` and the node's metrics.
@@ -11,9 +13,9 @@ Three things met. The figures are the leader's, from async-profiler, `/proc/PID/
 1. **After a start nearly every append needs the index's files.** The filter of tags is not loaded, so even a seat that was never sold is looked up. Such an append
    leaves its event loop for the resolve pool, which has two threads on four cores. The filter was still loading 90 s after the start, since it rested for 20 ms after every 4,096 tags.
 2. **The pool paid for the overload that it was shedding.** A refused caller tries again, mostly through a follower, and the three nodes refused about 30,000 appends a second.
-   The pool's own two threads made each of those refusals, with a stack trace. A forwarded append passed the pool twice, and tried memory in between. That try ended with an exception,
+   The pool's own two threads made those refusals, many with a stack trace. A forwarded append passed the pool twice, and tried memory in between. That try ended with an exception,
    which a `ScopedValue` throws again through the JVM's log of events, under one lock for the whole process.
-3. **The compiler took what was left.** It had 0.5 to 1.2 cores on every node, even two minutes after the start. With so many threads runnable, the pool got 0.24 cores.
+3. **The compiler took what was left.** It had 0.5 to 1.2 cores on every node after a minute, and nearly one on the leader after two. With so many threads runnable, the pool got 0.24 cores.
 
 So the more was refused, the less was served, and the slower the filter loaded and the code warmed up.
 
@@ -28,26 +30,46 @@ commit loop was idle, and the memory account was nearly empty. We also suspected
 | A forwarded append is resolved in the turn in which it is decoded | It saves the try in memory, its exception and the second wait |
 | `TimeLimit` uses a `ThreadLocal`, and the pool's refusals are not wrapped | No lock of the JVM, and no stack trace |
 | The filter of tags loads without rests | Until it has loaded, the look-ups cost more than the loading does |
-| On 8 cores or fewer a node's compiler inlines less | It had [shown a gain on few cores before](warm-up.md), and none on 32. The compiler was nearly idle after 55 s. |
+| On 8 cores or fewer a node's compiler inlines less | It had [shown a gain on few cores before](warm-up.md), and none on 32. In most runs the compiler was then nearly idle after a minute. |
 
 ## Measurements
 
-The same cluster and load, restarted in the same way, one run a row, in thousands of appends a second. The log grew from 5 million events to about 10, so later runs had more to load.
-The machines' traffic passes through tunnels that take about a core of the leader, and their host took up to a tenth of their time.
+Every run on separate machines, one a row, in thousands of appends a second after the restart. The machines differ in speed, so the leader's is named.
+Their traffic passes through tunnels that take about a core of the leader, and their hosts took up to a tenth of their time. The first two rows had the same procedure.
+In the others the load had begun 14 s before the restart, on a log that earlier runs had left, and its length is an estimate.
 
-| Order | Build | First 30 s | Next 30 s | Next 40 s |
-|---|---|--:|--:|--:|
-| 1 | Before | 2.3 | 3.1 | 1.7 |
-| 2 | The first four changes | 1.8 | 2.0 | 4.5 |
-| 5 | Less inlining alone | 3.0 | 3.4 | 8.4 |
-| 3 | **All five** | 6.4 | 15.2 | 16.0 |
-| 4 | All five, and six threads in each pool (not kept) | 8.6 | 16.8 | 14.7 |
+| Build | Leader | Events, millions | First 30 s | Next 30 s | Next 35 to 40 s |
+|---|---|--:|--:|--:|--:|
+| Before | B | 5 | 2.3 | 3.1 | 1.7 |
+| **All five**, on a new cluster as before | B | 5 | 3.0 | 7.3 | 18.9 |
+| The first four changes | A | 6 | 1.8 | 2.0 | 4.5 |
+| Less inlining alone | A | 10 | 3.0 | 3.4 | 8.4 |
+| All five | A | 6 | 6.4 | 15.2 | 16.0 |
+| All five | B | 8 | 2.3 | 9.0 | 19.7 |
+| All five | B | 12 | 3.2 | 6.5 | 8.8 |
+| All five, `--worker-threads 6` | A | 8 | 8.6 | 16.8 | 14.7 |
+| All five, `--worker-threads 6` | B | 9 | 7.0 | 13.9 | 32.2 |
+| All five, `--worker-threads 6` | C | 13 | 1.2 | 1.7 | 2.4 |
 
-The first four changes were measured only together. They show no gain while the compiler fills the machine, and less inlining alone leaves the pool as the limit.
+The second run had reached 33,000 a second 130 s after the restart, when its load ended, and broke no promise. Its new cluster took 36,000 a second within 10 s of its first start; the first run's needed 150 s.
+
+The first four changes were measured only together. They show little gain while the compiler fills the machine, and less inlining alone leaves the pool as the limit.
+Six threads in each pool helped on two leaders. They are not the default, since we have not run the main job or starved cores with them.
+
+**The last row is still the collapse.** That leader was merging its index's files as well. After 75 s its compiler still had 0.57 cores and the flusher, which loads the filter, had 0.13.
+
+`bench overload --scale 0.1 --warm-up 25 --seconds 8`, with the nodes on four cores and the driver on four, ran once each way on a shared machine. **It shows no gain in the shares.**
+
+| Client | Build | Peak /s | First rush | Share of peak | Recovery, s | Survivors' peak | Share after kill | Recovery, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Ours | before | 56,097 | 1.5× | **0.55** | 1.25 | 67,646 | 0.80 | **2.25** |
+| Ours | after | 70,379 | 3.0× | **0.62** | **5.75** | 46,077 | **0.74** | **2.75** |
+| Unary | before | 21,822 | 2.0× | **0.40** | **4.5** | 17,557 | 0.82 | **3.75** |
+| Unary | after | 39,545 | 2.0× | **0.45** | **4.5** | 39,295 | **0.33** | 1.5 |
 
 ## What is left
 
-- A restarted cluster still needs a minute or more to regain its rate. The filter of tags is rebuilt from every tag in the files, and the cache of tails starts empty.
+- The first minute after a restart is still slow, and with a longer log or a slower leader it lasts longer. The filter of tags is rebuilt from every tag in the files, and the cache of tails starts empty.
   Each flush could store the hashes of its tags, which would load far faster. That was not built: a hash that is missing would let a seat be sold twice, so it needs its own tests.
-- Followers forward all that they are given, and the leader refuses it.
-- None of these nodes had the cache that `kestrel train` makes.
+- On full cores every runnable thread gets the same share, and the threads that accept and refuse outnumber those that serve. Followers forward all that they are given, and the leader refuses it.
+- None of the nodes on separate machines had the cache that `kestrel train` makes.
