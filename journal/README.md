@@ -96,6 +96,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [torture](torture.md): judging every answer against the final log
 - [late-answers](late-answers.md): where answers waited when the cores were full
 - [cold-restart](cold-restart.md): why a small cluster that was restarted under load did not come back
+- [page-cache-reads](page-cache-reads.md): how an event loop reads the log without waiting for the disk
 - [starved-cores](starved-cores.md): who gets the few commits of a starved leader
 - [bugs](bugs.md): each bug that a fault test found, and the test that keeps it away
 - [benchmark-driver](benchmark-driver.md): holding a stated load on a stock that is selling out

@@ -112,3 +112,24 @@ of a very busy machine. Neither systemd nor Docker could be run there.
 | The nodes killed during a training | It ended with them, and the next one removed its files. |
 | The cache cut short, or empty | The JVM started without it. |
 | `kestrel up --detach`, twice each | Ready after 6.0 and 5.0 s with the cache, and after 7.4 and 6.4 s without |
+
+## A compiler that never finishes
+
+A profile of a leader in its second minute showed the optimising compiler at 0.7 cores, with nothing new to compile. `-XX:+PrintCompilation` showed why, in
+another run: one method, `Frame.readFully`, was compiled 103 times, for 0.45 s each. Within milliseconds each result was replaced by the plain compiler's.
+Smaller methods looped 18 and 31 times. It happened on about one node in three, and we saw it only with the cache. From HotSpot's sources we think that a call which is still interpreted
+asks for the plain compiler whenever the method has a recorded profile.
+
+`bench failover --faults kill --times 2` on 16 cores, alternately, at scale 0.4 for the first pair of columns and 0.45 for the second:
+
+| | As it was | `-XX:+SkipTier2IfPossible` | As it was | **Less inlining** |
+|---|---|---|---|---|
+| Buyers' p99, ms | 173, 263 | 869, 602 | 248, 215 | 223, 142 |
+| The longest wait, ms | 379, 613 | 2,961, 2,054 | 725, 477 | 506, 271 |
+| Slow seconds | 1, 1 | 4, 4 | 2, 1 | 1, 1 |
+| Cores for 100,000 a second | 26.8, 27.6 | 27.6, 28.1 | 25.7, 23.4 | 23.1, 21.3 |
+
+*Wrong guess:* that skipping the plain compiler was the cure. No loop showed in three runs with that flag, but a new leader's code then waits in the interpreter.
+
+Less inlining is now used on every machine, and not only on small ones. It does not end the loop, but should make each turn of it cheap. In one pair of `onsale` runs at half the size,
+the nodes took 129 µs an append with it and 133 without, and the worst p99 was 70 ms against 48, on a machine that had other work.

@@ -18,13 +18,11 @@ public final class JvmFlags {
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
     /**
-     * The optimising compiler has as much to do on a small machine as on a large one. With its usual appetite it takes a
-     * quarter of four cores for minutes after a start. See journal/cold-restart.md.
+     * Smaller units are compiled sooner after a start or a change of leader, and run as fast. With the usual limits the
+     * optimising compiler takes a quarter of four cores for minutes. See journal/cold-restart.md and journal/warm-up.md.
      */
     private static final List<String> LESS_INLINING =
             List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
-
-    private static final int MOST_CORES_FOR_LESS_INLINING = 8;
 
     private JvmFlags() {}
 
@@ -51,7 +49,7 @@ public final class JvmFlags {
         flags.add("-XX:ParallelGCThreads=" + collectorThreads);
         flags.add("-XX:ConcGCThreads=" + Math.max(1, collectorThreads / 2));
         flags.addAll(withoutPauses());
-        if (cores <= MOST_CORES_FOR_LESS_INLINING) flags.addAll(LESS_INLINING);
+        flags.addAll(LESS_INLINING);
         flags.addAll(AotCache.flags());
         return List.copyOf(flags);
     }
