@@ -94,6 +94,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 ## Evidence
 
 - [torture](torture.md): judging every answer against the final log
+- [fault-runs](fault-runs.md): the seeds, counts and failures of every independent check
 - [late-answers](late-answers.md): where answers waited when the cores were full
 - [cold-restart](cold-restart.md): why a small cluster that was restarted under load did not come back
 - [page-cache-reads](page-cache-reads.md): how an event loop reads the log without waiting for the disk

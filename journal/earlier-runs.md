@@ -95,7 +95,7 @@ leader failed every 15 s and came back after 3 s. The driver had one line added,
 
 No election began without a cause. **Commits resume in time, but latency can stay high:** after some faults the buyers' p99 was above a second
 for 5 s or more, 3.7 s at worst, and clients refused some calls as in [an overload](overload.md), without sending them. The likely cause is [the new leader's compiler](overload.md#after-a-kill).
-Nothing has run at the full rate on a real network; [verification](../docs/verification.md) has runs with partitions and power loss at 120,000 offered.
+Nothing has run at the full rate on a real network; [the fault runs](fault-runs.md) include some with partitions and power loss at 120,000 offered.
 
 ### The cost of TLS
 

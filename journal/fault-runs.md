@@ -1,0 +1,176 @@
+# Fault runs
+
+Every counted run of the independent check, newest first. [Verification](../docs/verification.md) says how the checks work.
+
+## `66fc8a7e` and `ebafbbfd`
+
+All seeds are of edition `v2`. It gained a fault between these builds, so a seed draws other faults on each.
+
+### Separate machines
+
+Each voter had a virtual machine of 4 cores and a trained cache. `torture --connect --rate 10000` had one of 8. Power loss dropped what the kernel had not synced,
+but kept the machine's memory, so the seal was removed by hand wherever a reboot was meant. Old copies were put back in place, so that only the seal's vote and entry could tell.
+
+`--connect` cannot know when a node started, or when a majority was healthy or absent. Those times were logged, added to the history as `Started`, `HealthyMajority` and `NoMajority`,
+and judged with `--recheck`. So promises 7, 8 and 12 were checked here too.
+
+| Faults | Build | Voters | Seed | Committed | Verdict |
+|---|---|--:|--:|--:|---|
+| Disks | `66fc8a7e` | 3 | 729456286 | 1,658,607 | Passed |
+| Disks | `66fc8a7e` | 5 | 828306000 | 1,612,942 | Passed |
+| Disks, and the node restarts once more while it is cut off | `ebafbbfd` | 3 | 331270635 | 903,929 | Passed |
+| Power | `66fc8a7e` | 3 | 682358706 | 1,958,107 | Passed |
+| Power | `66fc8a7e` | 5 | 510350495 | 1,621,328 | Passed |
+| Power | `ebafbbfd` | 5 | 510350495 | 1,913,925 | Passed |
+| A rolling move from entry format 1 to 2, and power loss on all just after the last restart | `ebafbbfd` | 3 | 271904553 | 794,640 | Passed |
+| The control: one rollback with no seal, under `--rollback-tolerance 0` | `ebafbbfd` | 3 | 642907136 | | Failed, as it must: `DURABLE` 49,146 times, and promises 7 and 8 too |
+
+**Disks.** A minority is cut off and lags. Another loses power, is wiped or rolled back, with its seals or without, and is left alone with the laggards for about 15 s.
+Nothing may commit until the leader is reachable again. Last, a former leader is killed and rolled back.
+
+**Power.** The leader loses power, then a minority, then all. The leader is cut off wholly, and in each direction. Beside a dead minority, a follower is killed and the leader is stopped.
+Last, all lose power, one disk never returns, one `vouch --all` ends the wait, and an empty node takes the lost one's place.
+
+No check judges the rate. On `66fc8a7e`, five voters committed about 1,200 appends a second for 30 s after the vouch. On `ebafbbfd`, which has [the changes for that](cold-restart.md), they were back at 10,000
+within 5 s. After the first power cut both builds spent about 20 s at 2,000 to 4,000.
+
+Two runs on `d00f9e03` at 40,000 a second had broken no promise either (seed 411249031 with 3 voters, 146281232 with 5), but their rate collapsed after cold restarts. Their logs were not kept.
+
+### One machine
+
+Each round had 8 cores to itself.
+
+| Build | Seed | Options | Committed | Verdict |
+|---|--:|---|--:|---|
+| `66fc8a7e` | 533912982 | `--replicas 2 --secure` | 128,163 | Passed. Before `6726598b` it had stopped a hot tag for good. |
+| `66fc8a7e` | 202231681 | `--nodes 5` | 139,757 | Passed |
+| `66fc8a7e` | 744775819 | `--nodes 5 --secure` | 132,794 | Passed |
+| `66fc8a7e` | 706870490 | `--nodes 5 --replicas 2 --secure` | 124,329 | Passed |
+| `66fc8a7e` | 720129272 | `--nodes 5 --replicas 2 --rate 1500` | 170,973 | Passed |
+| `66fc8a7e` | 22437858 | `--replicas 2 --rate 2000` | 217,069 | Passed |
+| `66fc8a7e` | 358402730 | `--rate 5000` | 984,527 | Passed |
+| `66fc8a7e` | 965919537 | `--secure --rate 10000` | 2,356,915 | **`HEALS_BY_ITSELF`**, and in consequence `LOGS_ARE_IDENTICAL` and `EVERY_CALL_SETTLES` |
+| `ebafbbfd` | 977253816 | `--replicas 2` | 167,980 | Passed |
+| `ebafbbfd` | 348408990 | `--secure --rate 2000` | 233,783 | Passed |
+| `ebafbbfd` | 290665145 | `--nodes 5 --rate 5000` | 991,707 | **`ANSWERED_IN_TIME`** |
+
+**965919537.** Every node lost power while a voter was being added, and later the load average was 46. For 53 s there was a new term every 2 s or so, from 5 to 34. Each leader found that appends waited and none
+committed, handed over to the same voter, and gave up because the handover did not end in time. Mostly it was then elected again, so leaving the lead to others did not help. Changes of leader broke off the
+addition and the newcomer's copy. That then ran at 6 MB/s, and the addition took 230 s. The run had given up on it after 120 s, and yet discarded the voter that was to leave. So when it forked another's log,
+two of four were out, and the store rightly waited. No node served its log, and no answer was judged.
+
+**290665145.** 35 s after every node had lost power, one refusal over HTTP took 3.3 s. A thread of its node waited 2.2 s of that for a core.
+
+### Without load
+
+On `66fc8a7e`, a script made 79 checks over HTTP, and all held: the order of judging, malformed limits, unknown fields, and that rules and closed keys outlast a kill of all nodes,
+a rebuild of every index, a wipe of each node in turn, and a backup and restore. The scripts that had shown four earlier faults passed too: a restart beside a dead voter, hostile readers,
+a voter that was given up, and a flipped bit in the leader's index. No machine ran systemd, so the unit was not tried.
+
+## Builds up to `81ed29e5`
+
+Every seed here is of edition `v1`.
+
+**No run found a wrong answer or a lost append. But on `42792f3` 4 of 32 rounds failed, because answers came too late on a
+machine short of cores. Their seeds pass on `81ed29e5`, with a thin margin; the 32 rounds have not been repeated.**
+
+### `42792f3`
+
+**Long runs.** 32 rounds of 4 minutes, each with a new seed and cluster, ran on machines of 8 cores, shared by nodes and clients.
+16 had 5 voters and the rest 3; 11 had read replicas and 10 had TLS. The 8 that offered 5,000 or 10,000 appends a second had a machine each, and
+passed. The other 24 ran two to a machine, which filled its cores, and 4 of them failed.
+
+| | Failure | What happened |
+|---|---|---|
+| 11 | `ANSWERED_IN_TIME` | 31 HTTP answers were over 3 s late, while nodes' threads waited up to 5 s for a core. Seed 532271250 with `--secure --rate 2000`. |
+| 12 | `EVERY_CALL_SETTLES` | Hundreds of calls were still refused as overloaded 90 s after the load. All with `--nodes 5`: seeds 774207037 (`--secure --replicas 2`), 314124777 (`--rate 1500`) and 778909999 (`--replicas 2 --rate 1500`). |
+| 13 | Rejected untouched | A folder of the right cluster and node but another history had its `lock` file rewritten, and no other byte. Fixed since. |
+
+11 and 12 are not new: on the same machine, the slowest, `c282de8` failed the first two seeds in the same ways. Whether they have got worse
+is not known. On another machine `c282de8` passed that pair, and this build failed 11 again. Each of the two passed with a machine to itself,
+and 778909999 passed in a pair under a profiler. These runs are not counted below.
+In a profile, a fifth of the nodes' time went to counts that walk the tiny index, and an eighth to the scrubber.
+
+Both have since been [made cheaper](costly-queries.md#a-leap-in-the-files), and the four seeds run again in pairs on 8 cores. **12 did not recur, and 11 did.**
+
+| Build | Seed | Late answers | Also |
+|---|--:|--:|---|
+| `0dad8fbf` | 532271250 | 305 | |
+| `0dad8fbf`, `10efb1b2` | 774207037 | 0, 0 | Both passed. |
+| `10efb1b2` | 532271250 | 839 | `MAJORITY_CARRIES_ON`: for 30 s no probe committed through a follower, while the log went on growing. |
+| `10efb1b2` | 314124777 | 3 | |
+| `10efb1b2` | 778909999 | 1 | |
+
+Later builds failed worse, mostly `HEALS_BY_ITSELF`: a starved leader refused nearly all that came through a follower. [The journal](starved-cores.md#every-run)
+has the causes and the runs on the way. **On `81ed29e5` all four seeds passed, in their pairs.** So they did on two other machines, on a build just before it.
+The store was changed, and the run's own clients were made cheaper; its limits, rates and seeds are as they were. One healing took 102 of the 120 s allowed.
+
+**At 120,000 appends a second offered.** All three runs passed.
+
+| Where | Voters | Seed | Load for | Faults | Acknowledged | A second, at best |
+|---|--:|--:|--:|---|--:|--:|
+| One machine of 32 cores, on a busy host | 3 | 447674435 | 164 s | The run's own, with `--minutes 2` | 5,962,886 | 90,000 |
+| Separate machines | 3 | 431716627 | 180 s | Power: the leader; all within 3 s. Partitions: leader alone, one-way, each alone. | 13,934,039 | 120,000 |
+| Separate machines | 5 | 224047468 | 180 s | Power: the leader and another; all at once. Partitions: two from three, one-way, no majority. | 11,910,385 | 120,000 |
+
+Separate machines had 8 cores a voter, and 8 for the clients (`--connect`). Power loss dropped what the kernel had not synced,
+RocksDB's writes too. Partitions dropped packets, and clients still reached every node.
+
+The clients keep at most 50,000 purchases open, and skipped 42, 16 and 19% of their errands. With a minority cut off or dead, the rate
+stayed near the full one. **A leader that has lately restarted is slow.** Five voters fell to 30,000 to 45,000 a second when one that had
+restarted 45 s before took over. After every node had lost power, the rate stayed under 30,000 for over 30 s, and was 43,000 to 57,000 when the load ended, 50 s or more later.
+
+**What was checked** in all of these: 132,013,732 attempts to append, alone or in groups, answered Committed 42,089,105 times
+and Conflict 3,591,553 times; 26,209,046 reads; 104,706,499 delivered events. The harness landed 837 faults of 28 kinds,
+each at least 18 times.
+
+| Promise | Checks | Broken |
+|---|--:|--:|
+| The model | 159,660,423 | 0 |
+| 1 Durable | 42,891,882 | 0 |
+| 2 Conditional | 81,005,971 | 0 |
+| 3 No false conflicts | 7,887,231 | 0 |
+| 4 Once | 160,636,530 | 0 |
+| 5 One order | 99,947,843 | 0 |
+| 6 Reads say how far | 41,793,673 | 0 |
+| 7 Refused, not guessed | 23,448,646 | 0 |
+| 7 Answered in time | 132,007,784 | **31** |
+| 8 Returning nodes | 6,661,598 | 0 |
+| 9 Healing | 1,234 | 0 |
+| 10 Faults cost time | 1,157 | 0 |
+| 11 Nobody starves | 47,221,819 | **1,752** |
+
+### Earlier builds
+
+| Build | Rounds that passed, up to 3,000 a second | At 5,000 or 10,000 | Failures |
+|---|--:|--:|---|
+| `0ab8097` to `9ce5fa5` | 85 of 100 | 3 of 24 | 1 to 8 |
+| while 8 was being fixed | 5 of 5 | 8 of 25 | 8 |
+| `2726bd9` to `4046d2a` | 29 of 30 | 17 of 17 | 9 |
+| `c282de8` to `51d6bb2` | 36 of 36 | 6 of 6 | 10 |
+
+Twelve earlier runs on separate machines and two at 120,000 on one passed, and none failed. One more on one machine ran out of
+its time before it was judged, as did eight rounds. The oldest builds ran under looser forms of some checks.
+
+Failures 1 to 10 are fixed, and each has a test, named in [the journal](bugs.md). Four were late answers (1, 5, 6 and 8, which
+had [several causes](late-answers.md), one in the run itself; an independent review found the changed run as strict as before). The others:
+a scrubber that skipped the index's filters (2), a stolen port (3), a full disk at a first start (4), a slow leader that stayed in office (7),
+a flipped bit that made RocksDB loop for ever (9), and an oversized append that got a small one refused (10).
+
+### Promises checked from outside the fault run
+
+One-off scripts, written from the documents alone and not kept in the repository, checked these on real processes of `42792f3`.
+The named tests guard them in the suite.
+
+| Promise | What was done | Result | Tests |
+|---|---|---|---|
+| The ticket rules hold through `decide`. `Accepted` is in the log once; `Declined` is fresh, true, and never said to an order's own sale | 24 clients placed 1,500 orders a second, with refunds and repeats, on 3 and on 5 voters, through 24 kills, freezes, wipes and restarts of all nodes. 437,360 outcomes were compared with the log. | Held at every prefix, and every limit was reached | `TicketsOnAClusterTest`, `DecideTest` |
+| Bad input gets Invalid and harms nobody | 1,068 bad appends, 300 connections of noise, requests just at each limit; 120 appends of 9 MiB at a 60 MiB read replica, beside 12,769 small ones | Held | `BadInputTest`, `SmallNodeTest` |
+| A disk of another cluster, node or history is rejected untouched | Five such disks, hashed before and after | All rejected, but see failure 13 | `StartupRefusalTest`, `ReadReplicaTest` |
+| A cold start waits for every voter, or for `vouch` | Two of three voters and a read replica were restarted. | Held | `RejoinTest` |
+| A backup holds what was acknowledged; a restore keeps keys and makes a new history | A backup under load, 200 keys, 15 calls pinned to the old history, a flipped bit | Held | `BackupTest` |
+| A slow subscriber slows only itself | 150 stopped reading a log that grew to 190 MB; three woke later. | No append failed; their p99 went from 13 to 20 ms | `GrpcCallsTest` |
+| Large appends keep order, keys and conditions, and do not starve | 1,499 of up to 7 MiB, and 78 groups, raced 39,483 small ones through 12 faults on the leader. 435 more met 128,000 small ones a second. | Held; none of the 435 waited over 1.1 s | `LargeAppendsTest`, `LargeAppendsAcrossTermsTest` |
+| A long scan sends empty pages, and is right | Seven scans of 12 s and more, one of them through the client while each node was killed | Held, with at most 1.4 s of silence in a search for events | `GrpcCallsTest` |
+| The index is right after a torn manifest, and after kills while it flushes and merges | Twelve manifests were cut short, or had zeros or noise at the end; three kills among 3 million events. Counts and keys were compared with the log. | Held. The four with zeros or noise cost a rebuild. | `PowerLossTest` |
+| A returning voter becomes ready and carries commits, also on busy cores | Twelve returns, eight of them beside two busy loops a core, and in two of those the leader was killed as the voter started; then others were killed. | Held; ready within 32 s | `RejoinTest` |
