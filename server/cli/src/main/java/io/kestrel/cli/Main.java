@@ -5,6 +5,7 @@ import io.kestrel.cli.backup.RestoreCommand;
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.Address;
+import io.kestrel.cli.importing.ImportCommand;
 import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AbandonCommand;
 import io.kestrel.cli.remote.AppendCommand;
@@ -69,6 +70,7 @@ public final class Main {
             RuleCommand.class,
             MemberCommand.class,
             VerifyCommand.class,
+            ImportCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             TrainCommand.class,

@@ -1,9 +1,11 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Identity.Stage;
+import io.kestrel.consensus.folder.ImportMark;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.ConsensusServices;
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * meets the history takes it up as a founder, so an interrupted founding finishes by itself. An empty node that meets a
  * history to which it never pledged may have been wiped, and joins as one that has lost data.
  *
- * <p>Voters may also found on a restored log, if each has the very same one. Such a node never joins a history to which
+ * <p>Voters may also found on a restored or imported log, if each has the very same one. Such a node never joins a history to which
  * it did not pledge: Raft would take its entries for that history's own, wherever index and term happen to match.
  */
 final class Bootstrap {
@@ -68,8 +70,12 @@ final class Bootstrap {
         this.onHistory = onHistory;
         restoreMark = new RestoreMark(context.options().directory());
         restored = folder.history() == null && restoreMark.exists();
-        if (restored) restoreMark.requireWhole(log);
-        else closeRestore();
+        if (restored) {
+            restoreMark.requireWhole(log);
+            folder.bootFrom(restoredCheckpoint(Voters.NONE));
+        } else {
+            closeRestore();
+        }
     }
 
     boolean isRestored() {
@@ -147,13 +153,26 @@ final class Bootstrap {
         if (log.lastIndex() > 0 && restoreMark.matches(log)) {
             Voters founders = Voters.of(
                     Objects.requireNonNull(folder.identity()).founders().keySet());
+            Checkpoint checkpoint = restoredCheckpoint(founders);
+            folder.saveCheckpoint(checkpoint);
+            folder.bootFrom(checkpoint);
             log.append(List.of(new LogEntry(
                     log.lastIndex() + 1,
                     RestoreMark.TERM,
                     LogEntry.Kind.CONFIGURATION,
                     founders.writeTo(new Encoder()).toBytes())));
         }
+        new ImportMark(context.options().directory()).remove();
         restoreMark.remove();
+    }
+
+    /**
+     * Spares Raft the reading of a restored log. It stops short of the last entry, which a further import may replace: a
+     * node that waits for {@code init} indexes all that lies before its checkpoint.
+     */
+    private Checkpoint restoredCheckpoint(Voters founders) {
+        if (log.lastIndex() <= 1) return Checkpoint.START;
+        return new Checkpoint(log.lastIndex() - 1, RestoreMark.TERM, founders, Map.of(), Map.of());
     }
 
     private void saveHistory(UUID history, Map<String, String> founders) {
@@ -230,7 +249,7 @@ final class Bootstrap {
         if (!leadersStartingPoint.equals(startingPoint())) {
             throw InvalidRequestException.malformed(
                     "cluster",
-                    "%s starts from %s, but the first voter from %s. Restore the same backup on every voter."
+                    "%s starts from %s, but the first voter from %s. Restore the same backup, or import the same events, on every voter."
                             .formatted(context.id(), startingPoint(), leadersStartingPoint));
         }
         folder.saveIdentity(

@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.folder.ImportMark;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
@@ -40,7 +41,8 @@ public interface Consensus extends AutoCloseable {
      * @throws StartupException if the folder belongs to another node or cluster
      */
     static void checkFolder(Path directory, String cluster, String node) {
-        DataFolder.inspect(directory, cluster, node);
+        if (DataFolder.inspect(directory, cluster, node).history() == null)
+            new ImportMark(directory).requireStartable();
     }
 
     /** Like the other, and also asks the voters that are running which history they hold. It may wait a moment for them. */

@@ -26,11 +26,11 @@ final class NotReadyMessages {
 
     static String restored(Collection<String> voters, String self, Map<String, PeerStatus> peers) {
         if (peers.values().stream().anyMatch(peer -> peer.history() != null)) {
-            return "this node holds a restored backup, which never joins a cluster that exists. "
-                    + "Restore on every voter to found a new one, or move this folder elsewhere and start again to catch up with the others.";
+            return "this node holds a restored backup or an import, which never joins a cluster that exists. "
+                    + "Restore or import on every voter to found a new one, or move this folder elsewhere and start again to catch up with the others.";
         }
-        return "this node holds a restored backup. " + unreachable(voters, self, peers)
-                + "When every voter is running on the same backup, run `kestrel init --connect NODE`.";
+        return "this node holds a restored backup or an import. " + unreachable(voters, self, peers)
+                + "When every voter is running on the same events, run `kestrel init --connect NODE`.";
     }
 
     private static String unreachable(Collection<String> voters, String self, Map<String, PeerStatus> peers) {

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a second node out of a data folder. The file holds the owner's process id, for operators and scripts. */
-final class FolderLock implements AutoCloseable {
+public final class FolderLock implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FolderLock.class);
 
     private final FileChannel file;
@@ -23,7 +23,7 @@ final class FolderLock implements AutoCloseable {
         this.file = file;
     }
 
-    static FolderLock acquire(Path folder) {
+    public static FolderLock acquire(Path folder) {
         try {
             PrivateFolder.prepare(folder, "lock");
             FileChannel file = FileChannel.open(

@@ -3,8 +3,10 @@ package io.kestrel.node;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.folder.FormatFile;
+import io.kestrel.consensus.folder.ImportMark;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.model.StartupException;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.EventStore;
@@ -53,6 +55,10 @@ public final class KestrelNode implements AutoCloseable {
         FormatFile.inspect(config.folder(), config.peer().versions().newestFormat());
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
         ReplicaFile.inspect(config);
+        if (config.tree().isReadReplica() && new ImportMark(config.folder()).exists()) {
+            throw new StartupException(config.folder()
+                    + " holds an import, which only voters can start from. Give a read replica an empty folder.");
+        }
         FolderLock.requireFree(config.folder());
         requireOwnHistory(config);
         lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
+import io.kestrel.cli.remote.BatchSource;
 import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.log.backup.BackupManifest;
@@ -12,7 +13,6 @@ import io.kestrel.log.backup.BackupWriter;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -20,10 +20,8 @@ import io.kestrel.model.Selection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,21 +80,17 @@ public final class BackupCommand implements Runnable {
     private void backUp() throws IOException {
         long target;
         UUID history;
-        Set<String> addresses = new LinkedHashSet<>(connection.addresses());
+        List<String> addresses;
         try (KestrelClient client = connection.open()) {
             target = client.read(Read.of(Selection.count(Query.ALL)).with(any ? Consistency.ANY : Consistency.FRESH))
                     .head()
                     .value();
             NodeStatus status = client.status();
             history = client.history().orElseGet(() -> Objects.requireNonNull(status.history()));
-            status.members().stream()
-                    .map(Member::grpcAddress)
-                    .filter(address -> !address.isEmpty())
-                    .forEach(addresses::add);
+            addresses = BatchSource.addressesOf(connection, status);
         }
         try (var writer = BackupWriter.open(folder, history, FILE_BYTES);
-                var source =
-                        new BatchSource(connection, List.copyOf(addresses), history, connection.timeoutOr(PATIENCE))) {
+                var source = new BatchSource(connection, addresses, history, connection.timeoutOr(PATIENCE))) {
             BackupManifest earlier = writer.manifest();
             if (!quick) checkFiles(earlier);
             fetch(source, writer, target);

@@ -95,7 +95,7 @@ public final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         ClusterOptions options = options();
-        ClusterFile.readFrom(dir).ifPresentOrElse(this::requireResumable, this::requireEmpty);
+        ClusterFile.readFrom(dir).ifPresentOrElse(this::requireResumable, () -> requireNoNodesIn(dir));
         LocalCluster cluster = LocalCluster.prepare(options);
         boolean resuming = Files.exists(dir.resolve(ClusterFile.NAME));
         output.note((resuming ? "Resuming" : "Founding") + " a cluster of "
@@ -135,7 +135,8 @@ public final class UpCommand implements Callable<Integer> {
                 .jvmFlags(JvmFlags::forTrying);
     }
 
-    private void requireEmpty() {
+    /** For a folder that has no description of a cluster. */
+    public static void requireNoNodesIn(Path dir) {
         if (!Files.exists(dir)) return;
         try (Stream<Path> entries = Files.list(dir)) {
             // Other files are harmless, but a node's folder means a cluster whose description has been lost.

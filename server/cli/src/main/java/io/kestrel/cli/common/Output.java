@@ -27,6 +27,11 @@ public final class Output {
         else out().println(forPeople.get());
     }
 
+    /** For whole lines that are JSON already. */
+    public void jsonLines(CharSequence lines) {
+        out().append(lines).flush();
+    }
+
     public void note(String text) {
         command.commandLine().getErr().println(text);
     }

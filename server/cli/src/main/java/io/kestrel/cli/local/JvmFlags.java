@@ -113,6 +113,14 @@ public final class JvmFlags {
         return List.copyOf(flags);
     }
 
+    /** For a long job whose pauses nobody waits for. */
+    public static List<String> forThroughput() {
+        List<String> flags = new ArrayList<>(required());
+        flags.addAll(List.of("-XX:InitialRAMPercentage=4", "-XX:MaxRAMPercentage=25", "-XX:+UseParallelGC"));
+        if (hasHugePages()) flags.add("-XX:+UseTransparentHugePages");
+        return List.copyOf(flags);
+    }
+
     /** For a benchmark's driver, whose own pauses would count as the store's waits. */
     public static List<String> forMeasuring() {
         List<String> flags = new ArrayList<>(required());

@@ -1,6 +1,5 @@
 package io.kestrel.cli.remote;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.Output;
@@ -15,7 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** Prints events, one a line. */
-final class EventFormat {
+public final class EventFormat {
     private EventFormat() {}
 
     static void print(StoredEvent event, Output output) {
@@ -35,11 +34,12 @@ final class EventFormat {
     }
 
     /** Whoever wrote an event must not get to move the reader's cursor, or forge a line. */
-    static String printable(String text) {
+    public static String printable(String text) {
         return text.replaceAll("\\p{Cc}", "·");
     }
 
-    private static JsonNode toJson(StoredEvent stored) {
+    /** As {@code kestrel import} reads it. */
+    public static ObjectNode toJson(StoredEvent stored) {
         Event event = stored.event();
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()

@@ -1,11 +1,13 @@
 package io.kestrel.cli.remote;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.Output;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Scan;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
@@ -28,7 +30,8 @@ import picocli.CommandLine.Option;
         Examples:
           kestrel read --tag fan:ada
           kestrel read --backwards --limit 10
-          kestrel read --count --query 'type=SeatSold,tag=show:7|type=SeatHeld'""")
+          kestrel read --count --query 'type=SeatSold,tag=show:7|type=SeatHeld'
+              kestrel read --export | gzip > history.jsonl.gz""")
 public final class ReadCommand implements Runnable {
     @Mixin
     Filter filter = new Filter();
@@ -52,6 +55,12 @@ public final class ReadCommand implements Runnable {
     boolean count;
 
     @Option(
+            names = "--export",
+            description =
+                    "Print all events as JSON, with their appends' keys, for 'kestrel import'. It needs an admin's token.")
+    boolean export;
+
+    @Option(
             names = "--at-least",
             paramLabel = "POSITION",
             description = "Accept an answer that lags, if it reaches this position. 0 accepts any.")
@@ -67,6 +76,10 @@ public final class ReadCommand implements Runnable {
     @Override
     public void run() {
         Consistency consistency = atLeast == null ? Consistency.FRESH : Consistency.atLeast(Position.of(atLeast));
+        if (export) {
+            export(consistency);
+            return;
+        }
         Selection.Mode mode =
                 count ? Selection.Mode.COUNT : backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
         var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode, limit);
@@ -74,6 +87,16 @@ public final class ReadCommand implements Runnable {
             if (count) printCount(client.read(Read.of(selection).with(consistency)));
             else printEvents(client, selection, consistency);
         });
+    }
+
+    private void export(Consistency consistency) {
+        if (!filter.query().equals(Query.ALL)
+                || count
+                || backwards
+                || limit != Selection.NO_LIMIT
+                || before != Position.END.value())
+            throw CommandFailure.invalid("--export prints the whole history. Only --after can narrow it.");
+        new Export(connection, output).print(Position.of(after).value(), consistency);
     }
 
     private void printCount(ReadResult result) {

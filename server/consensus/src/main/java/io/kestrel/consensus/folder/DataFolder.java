@@ -5,8 +5,11 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,7 +41,7 @@ public final class DataFolder {
 
     private final List<String> setAside = new ArrayList<>();
     private volatile @Nullable Identity identity;
-    private Checkpoint bootCheckpoint = Checkpoint.START;
+    private volatile Checkpoint bootCheckpoint = Checkpoint.START;
     private int nextCheckpointFile;
 
     private DataFolder(Path directory) {
@@ -71,6 +74,24 @@ public final class DataFolder {
                     .formatted(directory, owner.node(), owner.cluster(), node, cluster));
         }
         return folder;
+    }
+
+    /**
+     * Makes a folder that pledged to a founding which it never saw finish a folder with no identity again. It has neither voted
+     * nor taken an entry, and without the pledge it never joins that history, so its log may change.
+     *
+     * @return false, with nothing changed, if it may have a history
+     */
+    public static boolean withdrawPledge(Path directory) throws IOException {
+        DataFolder folder = new DataFolder(directory);
+        boolean mayHaveHistory = folder.files()
+                .anyMatch(stored -> stored.damaged()
+                        || (stored.owner() instanceof Identity owner && owner.stage() != Identity.Stage.PLEDGED));
+        if (mayHaveHistory) return false;
+        if (folder.identity == null) return true;
+        for (String name : List.of("vote", "vote-copy", "identity")) Files.deleteIfExists(directory.resolve(name));
+        Disk.syncDirectory(directory);
+        return true;
     }
 
     /** Chooses the checkpoint to start from, and works out whether the node has lost anything that it promised to keep. */
@@ -215,6 +236,11 @@ public final class DataFolder {
 
     public Checkpoint bootCheckpoint() {
         return bootCheckpoint;
+    }
+
+    /** For a log that every founder holds, so that its entries count as committed and need not be read. Raft has not started. */
+    public void bootFrom(Checkpoint checkpoint) {
+        bootCheckpoint = checkpoint;
     }
 
     /** Rewrites from memory the files that have been damaged since, and says which. */

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
- * Says that a folder's log came from a backup, and belongs to no history yet. It is written empty before the first
+ * Says that a folder's log came from a backup or an import, and belongs to no history yet. It is written empty before the first
  * event, holds the log's end once the last is synced, and goes when a cluster is founded on that log.
  */
 public final class RestoreMark {
@@ -37,6 +37,20 @@ public final class RestoreMark {
 
     public void finish(SegmentLog log) {
         file.write(endOf(log));
+    }
+
+    /** For a folder whose log is a copy of that one's. */
+    public void copyFrom(Path otherDirectory) {
+        file.write(new RestoreMark(otherDirectory).file.read().orElse(new byte[0]));
+    }
+
+    /** Whether it names an end at all. {@link #matches} says whether that is the log's. */
+    boolean isFinished() {
+        try {
+            return file.read().filter(end -> end.length > 0).isPresent();
+        } catch (DamagedFileException _) {
+            return false;
+        }
     }
 
     /** Cheap once the mark has gone, since it never comes back to a running node. */
@@ -64,7 +78,7 @@ public final class RestoreMark {
     public void requireWhole(SegmentLog log) {
         if (matches(log)) return;
         throw new StartupException(
-                "The restore into %s did not finish, or its files have been damaged since. Move that folder elsewhere, and run 'kestrel restore' again."
+                "The restore or import into %s did not finish, or its files have been damaged since. Move that folder elsewhere, and fill it again."
                         .formatted(path.getParent()));
     }
 

@@ -81,10 +81,21 @@ public final class Batch {
         int[] offsets = locateEvents(bytes, eventCount);
         for (int i = 0; i < eventCount; i++) EventRecord.stamp(bytes, offsets[i], first + i, timestamp);
 
-        Bytes.putInt(bytes, VERSION, records.isEmpty() ? EntryFormat.EVENTS_ONLY : EntryFormat.CONTROL_RECORDS);
-        Bytes.putInt(bytes, EVENT_COUNT, eventCount);
+        int format = records.isEmpty() ? EntryFormat.EVENTS_ONLY : EntryFormat.CONTROL_RECORDS;
+        return withHeader(bytes, offsets, format, previous, term, timestamp);
+    }
+
+    /** For events that have their positions and timestamps, behind room for the header. */
+    static Batch sealStamped(byte[] bytes, int eventCount, ChainHead previous, long term, long timestamp) {
+        return withHeader(bytes, locateEvents(bytes, eventCount), EntryFormat.EVENTS_ONLY, previous, term, timestamp);
+    }
+
+    private static Batch withHeader(
+            byte[] bytes, int[] offsets, int format, ChainHead previous, long term, long timestamp) {
+        Bytes.putInt(bytes, VERSION, format);
+        Bytes.putInt(bytes, EVENT_COUNT, offsets.length);
         putHash(bytes, PREVIOUS_HASH, previous.hash());
-        Bytes.putLong(bytes, FIRST_POSITION, first);
+        Bytes.putLong(bytes, FIRST_POSITION, previous.position() + 1);
         Bytes.putLong(bytes, TERM, term);
         Bytes.putLong(bytes, TIMESTAMP, timestamp);
         putHash(bytes, HASH, digest(bytes));

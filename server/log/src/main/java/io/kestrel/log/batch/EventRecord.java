@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventRecord {
     public static final int HEADER_BYTES = 16;
     private static final int CHECKSUM = 4;
-    private static final int TIMESTAMP = 8;
+    static final int TIMESTAMP = 8;
 
     private static final int STARTS_APPEND = 1;
     private static final int HAS_ID = 2;

@@ -48,6 +48,10 @@ final class FieldWriter {
         System.arraycopy(source, 0, bytes, at, source.length);
     }
 
+    void truncate(int length) {
+        size = length;
+    }
+
     byte[] array() {
         return bytes;
     }

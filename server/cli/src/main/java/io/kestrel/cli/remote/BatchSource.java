@@ -1,23 +1,25 @@
-package io.kestrel.cli.backup;
+package io.kestrel.cli.remote;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
-import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.model.BatchPage;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** Fetches committed batches of one history from whichever node will give them, staying with one while it does. */
-final class BatchSource implements AutoCloseable {
+public final class BatchSource implements AutoCloseable {
     private static final Duration ATTEMPT = Duration.ofSeconds(20);
     private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
@@ -27,7 +29,7 @@ final class BatchSource implements AutoCloseable {
     private final Duration patience;
     private int current;
 
-    BatchSource(ConnectOptions connection, List<String> addresses, UUID history, Duration patience) {
+    public BatchSource(ConnectOptions connection, List<String> addresses, UUID history, Duration patience) {
         this.nodes = addresses.stream()
                 .map(address -> connection.openNode(runtime, address))
                 .toList();
@@ -35,10 +37,20 @@ final class BatchSource implements AutoCloseable {
         this.patience = patience;
     }
 
-    record Page(List<Batch> batches, String headHash) {}
+    /** Those that the operator gave come first. */
+    public static List<String> addressesOf(ConnectOptions connection, NodeStatus status) {
+        return Stream.concat(
+                        connection.addresses().stream(),
+                        status.members().stream().map(Member::grpcAddress))
+                .filter(address -> !address.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    public record Page(List<Batch> batches, String headHash) {}
 
     /** The batches that follow {@code head}. There are none if it is the node's head too, which will not do if more {@code mustFollow}. */
-    Page after(ChainHead head, boolean mustFollow, boolean fresh) {
+    public Page after(ChainHead head, boolean mustFollow, boolean fresh) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         for (int tries = 1; ; tries++) {
             NodeHandle node = nodes.get(current);
@@ -56,7 +68,7 @@ final class BatchSource implements AutoCloseable {
                 if (tries >= nodes.size() && System.nanoTime() - deadlineNanos > 0) {
                     throw new CommandFailure(
                             ExitCode.UNAVAILABLE,
-                            "No node gives position %d; %s says: %s. Run the same command again, and it carries on from what it has saved."
+                            "No node gives position %d; %s says: %s. Run the same command again."
                                     .formatted(head.position() + 1, node.address(), e.getMessage()));
                 }
             }

@@ -1,0 +1,74 @@
+package io.kestrel.cli.remote;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.log.batch.AppendKey;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Prints the history with its idempotency keys. Reads never show those, so it fetches the log's batches, as an admin may. */
+record Export(ConnectOptions connection, Output output) {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    void print(long after, Consistency consistency) {
+        long head;
+        UUID history;
+        BatchSource source;
+        try (KestrelClient client = connection.open()) {
+            head = client.read(Read.of(Selection.count(Query.ALL)).with(consistency))
+                    .head()
+                    .value();
+            history = client.history()
+                    .orElseGet(() -> Objects.requireNonNull(client.status().history()));
+            source = new BatchSource(
+                    connection,
+                    BatchSource.addressesOf(connection, client.status()),
+                    history,
+                    connection.timeoutOr(PATIENCE));
+        }
+        try (source) {
+            // This is later than every real head at that position, so the first batch is the one with the next event.
+            ChainHead reached = new ChainHead(after, ChainHash.ZERO, Long.MAX_VALUE);
+            while (reached.position() < head) {
+                for (Batch batch : source.after(reached, true, false).batches()) {
+                    print(batch, after, head);
+                    reached = batch.head();
+                }
+            }
+        }
+        output.note("head " + head);
+    }
+
+    private void print(Batch batch, long after, long head) {
+        Map<Long, AppendKey> keys = AppendKey.allIn(batch).stream()
+                .collect(Collectors.toMap(AppendKey::firstPosition, Function.identity()));
+        var lines = new StringBuilder(2 * batch.bytes().length);
+        long last = Math.min(head, batch.lastPosition());
+        for (long position = Math.max(after + 1, batch.firstPosition()); position <= last; position++) {
+            ObjectNode json = EventFormat.toJson(batch.event(position));
+            if (keys.get(position) instanceof AppendKey append) {
+                json.put("key", append.key());
+                if (append.eventCount() > 1) json.put("appendSize", append.eventCount());
+            }
+            lines.append(json).append('\n');
+        }
+        output.jsonLines(lines);
+        if (output.isClosed())
+            throw new CommandFailure(
+                    ExitCode.FAILED, "The export is incomplete: its output was closed, or the disk is full.");
+    }
+}

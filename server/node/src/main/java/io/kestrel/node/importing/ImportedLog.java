@@ -1,0 +1,83 @@
+package io.kestrel.node.importing;
+
+import io.kestrel.consensus.folder.RestoreMark;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log of an import. A batch ends with the first append that takes it to {@link #BATCH_BYTES}, so the hash chain depends
+ * on the events alone, and not on how many runs brought them. Only the last batch can be short, and the next run fills it up.
+ */
+final class ImportedLog {
+    /** Voters that import with different releases must arrive at the same hash, so this never changes. */
+    static final int BATCH_BYTES = 64 << 10;
+
+    private static final int FORMAT_VERSION = 1;
+
+    private final SegmentLog log;
+    private final Path directory;
+
+    /** Holds the short batch while that is out of the log, since the source may no longer have its events. */
+    private final Path keptPath;
+
+    private final CheckedFile kept;
+
+    ImportedLog(SegmentLog log, Path directory) {
+        this.log = log;
+        this.directory = directory;
+        keptPath = directory.resolve("last-batch");
+        kept = new CheckedFile(keptPath, FORMAT_VERSION);
+    }
+
+    /** Puts the short batch back, if a run ended after taking it out and before writing the one that replaces it. */
+    void recover() throws IOException {
+        try {
+            if (kept.read().map(Batch::parse).orElse(null) instanceof Batch batch
+                    && log.head().accepts(batch)) append(List.of(batch));
+        } catch (DamagedFileException _) {
+            // The log ends earlier then, and the source must begin earlier.
+        }
+        if (Files.deleteIfExists(keptPath)) Disk.syncDirectory(directory);
+    }
+
+    @Nullable
+    Batch shortBatch() {
+        if (log.lastIndex() == 0) return null;
+        Batch last = log.batchAt(log.head().position());
+        return last.bytes().length < BATCH_BYTES ? last : null;
+    }
+
+    /** The end of the batches that never change. The index cannot take anything back, so it goes no further. */
+    ChainHead endOfFullBatches() {
+        return shortBatch() == null ? log.head() : log.chainAt(log.lastIndex() - 1);
+    }
+
+    /** Returns once they are synced. The first may be the short batch with more events, and then takes its place. */
+    void append(List<Batch> batches) {
+        if (!log.head().accepts(batches.getFirst())) takeOutShortBatch(batches.getFirst());
+        List<LogEntry> entries = new ArrayList<>(batches.size());
+        for (Batch batch : batches) {
+            long index = log.lastIndex() + entries.size() + 1;
+            entries.add(new LogEntry(index, RestoreMark.TERM, LogEntry.Kind.BATCH, batch.bytes()));
+        }
+        log.append(entries);
+    }
+
+    private void takeOutShortBatch(Batch replacement) {
+        if (!(shortBatch() instanceof Batch old) || !endOfFullBatches().accepts(replacement))
+            throw new IllegalStateException(replacement + " does not follow the log");
+        kept.write(old.bytes());
+        log.truncateAfter(log.lastIndex() - 1);
+    }
+}

@@ -1,0 +1,284 @@
+package io.kestrel.node.importing;
+
+import static io.kestrel.model.InvalidRequestException.malformed;
+import static io.kestrel.model.InvalidRequestException.tooLarge;
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.consensus.folder.RestoreMark;
+import io.kestrel.index.EventIndex;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.AppendKey;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchBuilder;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of an import: the serial step, which gives a source's events their positions and judges each by those before it.
+ *
+ * <p>There is no bookmark to go stale. The log says how far earlier runs came, and every event of the source that falls
+ * within it is compared with it. So resuming after a kill and adding what a source has gained are the same thing.
+ */
+public final class Importer implements AutoCloseable {
+    /** Timestamps never decrease, so one from the future would hold the cluster's still until then. */
+    private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
+
+    /**
+     * @param after the position that the source begins after. If absent, its first event says, or else it is 0.
+     * @param raisesTimestamps whether an event that is older than the one before it takes that one's time
+     */
+    public record Settings(OptionalLong after, boolean raisesTimestamps, InstantSource clock) {}
+
+    /** Looks the keys of some events up on any thread, ahead of their turn. */
+    public static final class KeyLookUps {
+        private final @Nullable IndexView view;
+        private long @Nullable [] usedAt;
+
+        private KeyLookUps(@Nullable IndexView view) {
+            this.view = view;
+        }
+
+        public void make(List<SourceEvent> events) {
+            if (view != null) usedAt = KeyCheck.lookUp(events, view);
+        }
+    }
+
+    /** Nothing of the append that this event belongs to has been taken. */
+    public record Rejection(int eventNumber, InvalidRequestException reason) {}
+
+    private record Timed(SourceEvent event, long timestampMillis) {}
+
+    private final ImportFolder folder;
+    private final Settings settings;
+    private final EventIndex index;
+    private final BatchPipeline pipeline;
+    private final BatchBuilder builder;
+    private final KeyCheck keys = new KeyCheck();
+
+    /** The last position that earlier runs took. */
+    private final long held;
+
+    /** The events so far of an append that is not complete. */
+    private final List<Timed> append = new ArrayList<>();
+
+    private long appendBytes;
+    private boolean begun;
+    private volatile boolean reachedNewEvents;
+    private @Nullable Batch compared;
+    private long position;
+    private long taken;
+    private long timestampMillis;
+    private long latestAllowedMillis;
+    private long raisedTimestamps;
+
+    /** Until {@link #finish} is reached, no node will start on the folder. */
+    public Importer(ImportFolder folder, Settings settings) throws IOException {
+        this.folder = folder;
+        this.settings = settings;
+        folder.begin();
+        held = folder.head().position();
+        taken = held;
+        reachedNewEvents = held == 0;
+        builder = new BatchBuilder(folder.batches.endOfFullBatches(), RestoreMark.TERM);
+        if (folder.batches.shortBatch() instanceof Batch last) {
+            builder.reopen(last);
+            for (AppendKey key : AppendKey.allIn(last)) keys.take(key.key(), key.firstPosition());
+        }
+        index = folder.index.openAt(folder.batches.endOfFullBatches());
+        pipeline = new BatchPipeline(folder, index);
+    }
+
+    /** One thread calls this, once for each later call of {@link #add}, and in the same order. */
+    public KeyLookUps newLookUps() {
+        // Events that are only compared need none.
+        return new KeyLookUps(reachedNewEvents ? index.view() : null);
+    }
+
+    /** Takes the source's next events, or those before one that it rejects. After a rejection, only {@link #save} is left. */
+    public @Nullable Rejection add(List<SourceEvent> events, KeyLookUps lookUps) {
+        latestAllowedMillis = settings.clock().millis() + CLOCK_TOLERANCE.toMillis();
+        long[] usedAt = lookUps.usedAt;
+        if (lookUps.view != null) keys.forgetThrough(lookUps.view.head());
+        for (int i = 0; i < events.size(); i++) {
+            try {
+                SourceEvent event = events.get(i);
+                long millis = place(event);
+                if (position <= held) compare(event, millis);
+                else if (event.key() instanceof String key) {
+                    if (usedAt == null) usedAt = KeyCheck.lookUp(events, index.view());
+                    requireUnused(key, usedAt[i]);
+                }
+                addToAppend(new Timed(event, millis));
+            } catch (InvalidRequestException reason) {
+                return new Rejection(i, reason);
+            }
+        }
+        if (position >= held) reachedNewEvents = true;
+        return null;
+    }
+
+    /** The position of the source's latest event. */
+    public long position() {
+        return position;
+    }
+
+    public long added() {
+        return taken - held;
+    }
+
+    public long raisedTimestamps() {
+        return raisedTimestamps;
+    }
+
+    /** Syncs every whole append that has been taken. Nothing can be added afterwards. */
+    public void save() {
+        if (taken > held && !builder.isEmpty()) pipeline.add(builder.seal());
+        pipeline.drain();
+        check(
+                folder.head().position() == taken,
+                "the log ends at %d, not at %d",
+                folder.head().position(),
+                taken);
+    }
+
+    /**
+     * Saves the log and the index, and lets a node start on them.
+     *
+     * @param expected the last position that the history must have
+     * @throws ImportException if the source ended too early. What it gave is saved all the same.
+     */
+    public void finish(OptionalLong expected) {
+        save();
+        requireComplete(expected);
+        folder.index.progress().step("saving the index", 0, 0);
+        index.close();
+        folder.index.requireSavedThrough(folder.batches.endOfFullBatches());
+        folder.finish();
+    }
+
+    @Override
+    public void close() {
+        pipeline.close();
+        index.close();
+        if (index.damage() instanceof DamagedIndexException damage) folder.index.discard(damage);
+    }
+
+    /** Moves on to the event's position, and returns the time that it gets. */
+    private long place(SourceEvent event) {
+        if (!begun) beginAfter(settings.after().orElse(Math.max(0, event.position() - 1)));
+        position++;
+        if (event.position() != 0 && event.position() != position) {
+            throw malformed(
+                    "position",
+                    "is %d, but %d comes next. Positions have no gaps; to number the events anew, leave them out"
+                            .formatted(event.position(), position));
+        }
+        long millis = event.timestampMillis();
+        if (millis > latestAllowedMillis)
+            throw malformed(
+                    "timestamp",
+                    Instant.ofEpochMilli(millis) + " is in the future; correct it, or this machine's clock");
+        if (millis < timestampMillis) {
+            if (!settings.raisesTimestamps()) {
+                throw malformed(
+                        "timestamp",
+                        "%s is before the previous event's, %s. Timestamps never decrease; --raise-timestamps gives it that one"
+                                .formatted(Instant.ofEpochMilli(millis), Instant.ofEpochMilli(timestampMillis)));
+            }
+            raisedTimestamps++;
+        }
+        timestampMillis = Math.max(millis, timestampMillis);
+        return timestampMillis;
+    }
+
+    private void beginAfter(long after) {
+        if (after > held) {
+            throw malformed(
+                    "position",
+                    "the source begins at %d, which would leave a gap. Begin it at %d or earlier"
+                            .formatted(after + 1, held + 1));
+        }
+        begun = true;
+        position = after;
+        timestampMillis = after == 0 ? 0 : folder.log.event(after).timestampMillis();
+    }
+
+    private void compare(SourceEvent event, long millis) {
+        if (compared == null || compared.lastPosition() < position) compared = folder.log.batchAt(position);
+        if (event.encoded().isAt(compared, position, millis)) return;
+        throw malformed(
+                "event",
+                ("differs from the one that was imported at position %d, %s. If the source begins later, say where with "
+                                + "--after. If the history itself has changed, import it into an empty folder")
+                        .formatted(position, describeDifference(event, millis, compared)));
+    }
+
+    private String describeDifference(SourceEvent event, long millis, Batch batch) {
+        long storedMillis = batch.event(position).timestampMillis();
+        return event.encoded().isAt(batch, position, storedMillis)
+                ? "in its timestamp: %s, not %s"
+                        .formatted(Instant.ofEpochMilli(millis), Instant.ofEpochMilli(storedMillis))
+                : "in its contents, its key or the size of its append";
+    }
+
+    private void requireUnused(String key, long usedInIndex) {
+        long usedAt = usedInIndex != KeyCheck.UNUSED ? usedInIndex : keys.take(key, position);
+        if (usedAt == KeyCheck.UNUSED) return;
+        throw malformed(
+                "key",
+                "was already used at position %d. A key names one append, and only that append's first event carries it"
+                        .formatted(usedAt));
+    }
+
+    private void addToAppend(Timed next) {
+        if (!append.isEmpty() && next.event().key() != null)
+            throw malformed("key", "begins a new append, but " + describeUnfinishedAppend(position - 1));
+        append.add(next);
+        appendBytes += next.event().limitBytes();
+        if (appendBytes > Limits.APPEND_BYTES)
+            throw tooLarge("appendSize", "an append may hold " + Limits.APPEND_BYTES + " bytes; leave its key out");
+        if (append.size() < append.getFirst().event().appendSize()) return;
+        if (position > held) takeAppend();
+        append.clear();
+        appendBytes = 0;
+    }
+
+    private void takeAppend() {
+        check(position - append.size() == taken, "an append that ends at %d does not follow %d", position, taken);
+        for (Timed timed : append) builder.add(timed.event().encoded(), timed.timestampMillis());
+        taken = position;
+        if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) pipeline.add(builder.seal());
+    }
+
+    private void requireComplete(OptionalLong expected) {
+        if (!append.isEmpty())
+            throw new ImportException("The source ends, but " + describeUnfinishedAppend(position) + ".");
+        if (!begun && expected.isEmpty())
+            throw new ImportException("The source is empty. If that is right, say so with --expect " + held + ".");
+        if (begun && position < held) {
+            throw new ImportException(
+                    "The source ends at position %d, but an earlier run took more. If it has lost events, import it into an empty folder."
+                            .formatted(position));
+        }
+        if (expected.isPresent() && expected.getAsLong() != taken)
+            throw new ImportException(
+                    "The history ends at position %d, but --expect says %d.".formatted(taken, expected.getAsLong()));
+    }
+
+    private String describeUnfinishedAppend(long lastPosition) {
+        return "the append at position %d has only %d of its %d events"
+                .formatted(
+                        lastPosition - append.size() + 1,
+                        append.size(),
+                        append.getFirst().event().appendSize());
+    }
+}

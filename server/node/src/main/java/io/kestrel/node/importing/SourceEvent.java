@@ -1,0 +1,43 @@
+package io.kestrel.node.importing;
+
+import static io.kestrel.model.InvalidRequestException.malformed;
+import static io.kestrel.model.InvalidRequestException.tooLarge;
+
+import io.kestrel.log.batch.EncodedEvent;
+import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event of the source, valid in itself and encoded.
+ *
+ * @param position the one that it had, or 0 if the source does not say
+ * @param key only the first event of an append has it
+ * @param appendSize how many events that append has; 1 if there is no key
+ * @param limitBytes what it counts towards {@link Limits#APPEND_BYTES}
+ */
+public record SourceEvent(
+        long position,
+        long timestampMillis,
+        @Nullable String key,
+        int appendSize,
+        int limitBytes,
+        EncodedEvent encoded) {
+
+    /** @throws InvalidRequestException if a node would not take it from a client */
+    public static SourceEvent of(
+            long position, long timestampMillis, @Nullable String key, long appendSize, Event event) {
+        if (timestampMillis < 0) throw malformed("timestamp", "is before 1970");
+        if (key != null) Limits.validateKey(key);
+        if (key == null && appendSize != 1)
+            throw malformed("appendSize", "belongs with a key, on the first event of an append");
+        if (appendSize < 1) throw malformed("appendSize", "must be 1 or more");
+        if (appendSize > Limits.EVENTS_PER_APPEND)
+            throw tooLarge(
+                    "appendSize", "an append may hold " + Limits.EVENTS_PER_APPEND + " events; leave its key out");
+        int size = (int) appendSize;
+        return new SourceEvent(
+                position, timestampMillis, key, size, Limits.sizeOf(event), EncodedEvent.of(event, key, size));
+    }
+}
