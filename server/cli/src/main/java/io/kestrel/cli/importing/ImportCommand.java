@@ -21,13 +21,13 @@ import io.kestrel.node.importing.ImportOptions;
 import io.kestrel.node.importing.Importer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -151,11 +151,12 @@ public final class ImportCommand implements Runnable {
     /** A new cluster is described at once, so that a run that resumes finds the same voters. */
     private List<Path> votersFoldersIn(Path in) {
         var shape = UpCommand.shape(in, nodes, 0, basePort);
-        boolean isNew = !Files.exists(in.resolve(ClusterFile.NAME));
-        if (isNew) UpCommand.requireNoNodesIn(in);
+        Optional<ClusterFile> earlier = ClusterFile.readFrom(in);
+        if (earlier.isEmpty()) UpCommand.requireNoNodesIn(in);
+        else if (earlier.get().founded()) throw ImportException.alreadyFounded(in);
         LocalCluster cluster = LocalCluster.prepare(shape);
         // Only a new one may be saved or closed: another could be running.
-        if (isNew) {
+        if (earlier.isEmpty()) {
             cluster.save();
             cluster.close();
         }

@@ -1,5 +1,7 @@
 package io.kestrel.consensus.folder;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
@@ -76,22 +78,22 @@ public final class DataFolder {
         return folder;
     }
 
-    /**
-     * Makes a folder that pledged to a founding which it never saw finish a folder with no identity again. It has neither voted
-     * nor taken an entry, and without the pledge it never joins that history, so its log may change.
-     *
-     * @return false, with nothing changed, if it may have a history
-     */
-    public static boolean withdrawPledge(Path directory) throws IOException {
-        DataFolder folder = new DataFolder(directory);
-        boolean mayHaveHistory = folder.files()
+    /** Only reads. A damaged file might have said so too. */
+    public static boolean mayHaveHistory(Path directory) {
+        return new DataFolder(directory)
+                .files()
                 .anyMatch(stored -> stored.damaged()
                         || (stored.owner() instanceof Identity owner && owner.stage() != Identity.Stage.PLEDGED));
-        if (mayHaveHistory) return false;
-        if (folder.identity == null) return true;
+    }
+
+    /**
+     * Takes the identity from a folder that pledged to a founding and never saw it finish. It has neither voted nor taken an
+     * entry, and a restored log with no pledge never joins that history, so the log may change afterwards.
+     */
+    public static void withdrawPledge(Path directory) throws IOException {
+        check(!mayHaveHistory(directory), "only a pledge can be withdrawn");
         for (String name : List.of("vote", "vote-copy", "identity")) Files.deleteIfExists(directory.resolve(name));
         Disk.syncDirectory(directory);
-        return true;
     }
 
     /** Chooses the checkpoint to start from, and works out whether the node has lost anything that it promised to keep. */

@@ -29,6 +29,7 @@ final class BatchPipeline implements AutoCloseable {
 
     private List<Batch> gathered = new ArrayList<>();
     private long gatheredBytes;
+    private volatile boolean closed;
 
     BatchPipeline(ImportFolder folder, EventIndex index) {
         this.folder = folder;
@@ -52,6 +53,7 @@ final class BatchPipeline implements AutoCloseable {
     /** After a failure a thread may still be busy. Closing the log or the index ends its work. */
     @Override
     public void close() {
+        closed = true;
         logThread.shutdown();
         indexThread.shutdown();
     }
@@ -61,10 +63,14 @@ final class BatchPipeline implements AutoCloseable {
         List<Batch> batches = gathered;
         gathered = new ArrayList<>();
         gatheredBytes = 0;
-        written = written.thenRunAsync(() -> folder.batches.append(batches), logThread);
+        written = written.thenRunAsync(() -> addToLog(batches), logThread);
         // The index may run ahead of the log in memory. Its files never do.
         indexed = indexed.thenRunAsync(() -> addToIndex(batches), indexThread);
         inFlight.add(CompletableFuture.allOf(written, indexed));
+    }
+
+    private void addToLog(List<Batch> batches) {
+        if (!closed) folder.batches.append(batches);
     }
 
     private void addToIndex(List<Batch> batches) {

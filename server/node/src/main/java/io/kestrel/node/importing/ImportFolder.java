@@ -75,6 +75,7 @@ public final class ImportFolder implements AutoCloseable {
         try (var _ = claim(from.toAbsolutePath());
                 var _ = claim(to.toAbsolutePath())) {
             new RestoreMark(to).begin();
+            DataFolder.withdrawPledge(to);
             new ImportMark(to).forgetContents();
             for (String name : COPIED) copyTree(from.resolve(name), to.resolve(name));
             new RestoreMark(to).copyFrom(from);
@@ -106,6 +107,8 @@ public final class ImportFolder implements AutoCloseable {
      */
     public void check() throws IOException {
         index.check(batches.endOfFullBatches());
+        // A pledge that came with a copy is another node's.
+        if (!isChecked()) DataFolder.withdrawPledge(path);
         mark.setChecked();
     }
 
@@ -113,7 +116,8 @@ public final class ImportFolder implements AutoCloseable {
     void begin() throws IOException {
         if (!isChecked()) check();
         end.begin();
-        // It lost a tail that the source has to supply again. No cluster has relied on that.
+        DataFolder.withdrawPledge(path);
+        // If damage has cost the log its tail, the source supplies that again. No cluster has relied on it.
         log.forgetLoss();
     }
 
@@ -136,7 +140,6 @@ public final class ImportFolder implements AutoCloseable {
         FolderLock lock = FolderLock.acquire(path);
         try {
             requireEmptyOrImported(path);
-            if (!DataFolder.withdrawPledge(path)) throw alreadyFounded(path);
             Disk.createDirectory(new ImportMark(path).directory());
             return lock;
         } catch (IOException | RuntimeException e) {
@@ -148,19 +151,13 @@ public final class ImportFolder implements AutoCloseable {
     private static void requireEmptyOrImported(Path path) throws IOException {
         if (!Files.exists(path)) return;
         FormatFile.inspect(path, EntryFormat.NEWEST);
+        if (DataFolder.mayHaveHistory(path)) throw ImportException.alreadyFounded(path);
         if (holdsAnImport(path)) return;
         try (Stream<Path> entries = Files.list(path)) {
             if (entries.allMatch(entry -> HARMLESS.contains(entry.getFileName().toString()))) return;
         }
-        if (Files.exists(path.resolve("identity"))) throw alreadyFounded(path);
         throw new ImportException(
                 path + " is neither empty nor an earlier import. Nothing was changed. Choose another folder.");
-    }
-
-    private static ImportException alreadyFounded(Path path) {
-        return new ImportException(
-                "A cluster has run on %s, so events can only be appended through it. Nothing was changed. To start again, import into another folder."
-                        .formatted(path));
     }
 
     private static void copyTree(Path from, Path to) throws IOException {

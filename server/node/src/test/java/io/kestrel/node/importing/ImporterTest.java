@@ -1,0 +1,330 @@
+package io.kestrel.node.importing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.folder.ImportMark;
+import io.kestrel.disks.DiskHealth;
+import io.kestrel.disks.FaultyDisk;
+import io.kestrel.disks.NativePowerCut;
+import io.kestrel.disks.PowerCut;
+import io.kestrel.index.EventIndex;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.SortedFile;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.model.Event;
+import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+
+@SuppressWarnings("NullAway.Init")
+class ImporterTest {
+    private static final ImportOptions OPTIONS = ImportOptions.tiny();
+    private static final Importer.Settings SETTINGS =
+            new Importer.Settings(OptionalLong.empty(), false, InstantSource.system());
+    private static final int EVENTS_AT_ONCE = 50;
+
+    @TempDir
+    Path root;
+
+    private final List<String> warnings = new ArrayList<>();
+    private final ImportProgress progress = new ImportProgress() {
+        @Override
+        public void step(String doing, long done, long total) {}
+
+        @Override
+        public void warn(String text) {
+            warnings.add(text);
+        }
+    };
+
+    @Test
+    void theHashDependsOnTheEventsAloneAndNotOnTheRunsThatBroughtThem() throws IOException {
+        ChainHead atOnce = run(root.resolve("once"), events(1, 3000));
+
+        Path folder = root.resolve("stepwise");
+        var random = new SplittableRandom(1);
+        for (int held = 0, end; held < 3000; held = end) {
+            end = Math.min(3000, held + 2 * random.nextInt(1, 200));
+            assertThat(run(folder, events(1 + random.nextInt(held + 1), end)).position())
+                    .isEqualTo(end);
+        }
+
+        assertThat(check(folder)).isEqualTo(atOnce);
+        assertThat(warnings).isEmpty();
+    }
+
+    /** Each run loses its power one file operation later than the last, until one gets through. */
+    @Test
+    @Tag("slow")
+    void aPowerCutAtAnyMomentKeepsWhatWasReportedAndTheNextRunCompletesIt() throws IOException {
+        ChainHead first = run(root.resolve("whole"), events(1, 400));
+        ChainHead whole = run(root.resolve("whole"), events(401, 1000));
+        var random = new SplittableRandom(1);
+        for (boolean earlierRun : List.of(false, true)) {
+            int operations = 0;
+            for (boolean cut = true; cut; operations++) {
+                Path folder = root.resolve(earlierRun + "-" + operations);
+                if (earlierRun) run(folder, events(1, 400));
+                // The second source no longer has what the first run took.
+                List<SourceEvent> source = earlierRun ? events(401, 1000) : events(1, 400);
+                ChainHead end = earlierRun ? whole : first;
+
+                cut = runUntilPowerCut(folder, source, operations, random);
+
+                if (new ImportMark(folder).exists() && isStartable(folder))
+                    assertThat(check(folder)).isIn(first, end);
+                assertThat(run(folder, source))
+                        .as("after a cut at operation %d", operations)
+                        .isEqualTo(end);
+                warnings.clear();
+                assertThat(check(folder)).isEqualTo(end);
+                assertThat(warnings).isEmpty();
+            }
+            assertThat(operations).isGreaterThan(20);
+        }
+    }
+
+    @Test
+    void aFullDiskEndsTheRunAndTheNextCarriesOn() throws IOException {
+        var full = new AtomicBoolean();
+        var writes = new AtomicInteger();
+        var health = new DiskHealth() {
+            @Override
+            public boolean isFull() {
+                return full.get();
+            }
+
+            @Override
+            public void beforeWritingBytes(boolean growsTheFile) throws IOException {
+                if (growsTheFile && writes.incrementAndGet() == 15) full.set(true);
+                if (growsTheFile && full.get()) throw new IOException("No space left on device");
+            }
+        };
+        Path folder = root.resolve("data");
+        Path faulty = new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(folder);
+
+        assertThatThrownBy(() -> run(faulty, events(1, 6000))).hasMessageContaining("disk is full");
+
+        assertThat(isStartable(folder)).isFalse();
+        assertThat(run(folder, events(1, 6000))).isEqualTo(run(root.resolve("other"), events(1, 6000)));
+    }
+
+    @Test
+    void aKeyIsFoundAgainWhereverItsFirstUseLies() throws IOException {
+        // In the index's files, in its memory, in the short batch, and among the events just before.
+        for (int firstUse : List.of(1, 1501, 1999, 2001, 2501, 3901, 3999)) {
+            Path path = root.resolve("key-" + firstUse);
+            run(path, events(1, 2000));
+            List<SourceEvent> source = new ArrayList<>(events(2001, 4000));
+            source.add(SourceEvent.of(4001, 4001, "order-" + firstUse, 1, Event.of("Again")));
+
+            try (var folder = ImportFolder.open(path, OPTIONS, progress);
+                    var importer = new Importer(folder, SETTINGS)) {
+                assertThat(addAll(importer, source)).contains("already used at position " + firstUse + ".");
+                importer.save();
+                assertThat(folder.head().position()).isEqualTo(4000);
+            }
+            assertThat(isStartable(path)).isFalse();
+        }
+    }
+
+    @Test
+    void aCopyStartsOnlyOnceItHasBeenChecked() throws IOException {
+        Path original = root.resolve("original");
+        ChainHead head = run(original, events(1, 1000));
+        Path copy = copyOf(original);
+
+        assertThat(isStartable(original)).isTrue();
+        assertThatThrownBy(new ImportMark(copy)::requireStartable).hasMessageContaining("--check");
+        assertThat(check(copy)).isEqualTo(head);
+        assertThat(isStartable(copy)).isTrue();
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void aCopiedIndexWithAWrongEntryUnderRightChecksumsIsMadeAgain() throws IOException, RocksDBException {
+        Path original = root.resolve("original");
+        run(original, events(1, 1000));
+        try (var index = openIndex(original)) {
+            put(index, Name.key("order-1").bytes, new byte[] {3, 1});
+        }
+
+        requireMadeAgain(copyOf(original), "postings, keys or rules");
+    }
+
+    /** Such an index agrees with itself, so only a digest that is computed anew from the log can tell. */
+    @Test
+    void aCopiedIndexWhoseDigestHasTheSameFaultIsMadeAgain() throws IOException, RocksDBException {
+        Path original = root.resolve("original");
+        run(original, events(1, 1000));
+        try (var index = openIndex(original)) {
+            byte[] name = Name.key("order-1").bytes;
+            long key = ContentDigest.ofBytes(name);
+            long digest = index.view().end().digest().orElseThrow()
+                    - ContentDigest.ofKey(key, 1, 2)
+                    + ContentDigest.ofKey(key, 3, 4);
+            put(index, name, new byte[] {3, 1});
+            put(index, ContentDigest.key(), ContentDigest.encode(index.head(), digest));
+        }
+
+        requireMadeAgain(copyOf(original), "digest is not that of the log");
+    }
+
+    @Test
+    void aCopyThatLacksASegmentOrHasADamagedOneFailsItsCheck() throws IOException {
+        Path original = root.resolve("original");
+        run(original, events(1, 3000));
+        Path lacking = copyOf(original);
+        Files.delete(secondSegmentOf(lacking));
+        Path damaged = copyOf(original);
+        byte[] bytes = Files.readAllBytes(secondSegmentOf(damaged));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(secondSegmentOf(damaged), bytes);
+
+        for (Path copy : List.of(lacking, damaged)) {
+            assertThatThrownBy(() -> check(copy)).isInstanceOfAny(ImportException.class, DamagedLogException.class);
+            assertThat(isStartable(copy)).isFalse();
+        }
+    }
+
+    private void requireMadeAgain(Path copy, String reason) throws IOException {
+        check(copy);
+        assertThat(warnings).singleElement().asString().contains(reason);
+        try (var index = openIndex(copy)) {
+            assertThat(index.view().lookUp("order-1")).isEqualTo(new KeyRange(1, 2));
+        }
+    }
+
+    private boolean runUntilPowerCut(Path folder, List<SourceEvent> source, int operations, SplittableRandom random)
+            throws IOException {
+        var left = new AtomicInteger(operations);
+        var health = new DiskHealth() {
+            @Override
+            public void beforeWrite(boolean needsSpace) throws IOException {
+                beforeSync();
+            }
+
+            @Override
+            public void beforeSync() throws IOException {
+                if (left.getAndDecrement() <= 0) throw new IOException("the power is off");
+            }
+        };
+        Path undo = root.resolve("undo-" + folder.getFileName());
+        Instant start = Instant.now();
+        try {
+            run(new FaultyDisk(undo, health, file -> file.startsWith(folder.resolve("index"))).wrap(folder), source);
+        } catch (IOException | UncheckedIOException | StartupException | ImportException | DamagedIndexException e) {
+            assertThat(left.get())
+                    .as("the only reason to fail is the cut, but: %s", e)
+                    .isNegative();
+        }
+        PowerCut.apply(undo, PowerCut.Survivors.values()[operations % 3], random);
+        if (left.get() < 0) NativePowerCut.apply(folder.resolve("index"), start, random);
+        return left.get() < 0;
+    }
+
+    /** Appends of two events, about 180 to a batch. */
+    private static List<SourceEvent> events(int first, int last) {
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(at -> SourceEvent.of(
+                        at,
+                        at,
+                        at % 2 == 1 ? "order-" + at : null,
+                        1 + at % 2,
+                        Event.of("SeatSold", "seat:" + at, "fan:" + at % 7).withData("x".repeat(300))))
+                .toList();
+    }
+
+    private ChainHead run(Path path, List<SourceEvent> source) throws IOException {
+        try (var folder = ImportFolder.open(path, OPTIONS, progress);
+                var importer = new Importer(folder, SETTINGS)) {
+            assertThat(addAll(importer, source)).isNull();
+            importer.finish(OptionalLong.empty());
+            return folder.head();
+        }
+    }
+
+    /** As in a real run, each piece's keys are looked up before the piece ahead of it has been taken. */
+    private static @Nullable String addAll(Importer importer, List<SourceEvent> source) {
+        Importer.KeyLookUps next = importer.newLookUps();
+        for (int from = 0; from < source.size(); from += EVENTS_AT_ONCE) {
+            List<SourceEvent> piece = source.subList(from, Math.min(source.size(), from + EVENTS_AT_ONCE));
+            Importer.KeyLookUps lookUps = next;
+            lookUps.make(piece);
+            next = importer.newLookUps();
+            if (importer.add(piece, lookUps) instanceof Importer.Rejection rejection)
+                return rejection.reason().getMessage();
+        }
+        return null;
+    }
+
+    private ChainHead check(Path path) throws IOException {
+        try (var folder = ImportFolder.open(path, OPTIONS, progress)) {
+            assertThat(folder.isFinished()).isTrue();
+            folder.check();
+            return folder.head();
+        }
+    }
+
+    private static boolean isStartable(Path folder) {
+        try {
+            new ImportMark(folder).requireStartable();
+            return true;
+        } catch (StartupException _) {
+            return false;
+        }
+    }
+
+    /** As an operator makes it. */
+    private Path copyOf(Path folder) throws IOException {
+        Path copy = Files.createTempDirectory(root, "copy").resolve("data");
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.toList())
+                Files.copy(file, copy.resolve(folder.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        return copy;
+    }
+
+    private static Path secondSegmentOf(Path folder) throws IOException {
+        return SegmentCatalog.list(folder.resolve("log"), ChainHead.EMPTY)
+                .get(1)
+                .file(folder.resolve("log"));
+    }
+
+    private static EventIndex openIndex(Path folder) {
+        return EventIndex.open(folder.resolve("index"), OPTIONS.index(), () -> 0);
+    }
+
+    private static void put(EventIndex index, byte[] key, byte[] value) throws RocksDBException {
+        List<String> written = new ArrayList<>();
+        try (SortedFile file = index.database().newFile("wrong-" + key.length + ".sst")) {
+            file.put(key, value);
+            file.finish(written);
+        }
+        index.database().ingest(written);
+    }
+}
