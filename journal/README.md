@@ -61,6 +61,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [long-log](long-log.md): 100 million events with cold caches, and reading it all
 - [compression](compression.md): why that is left to the file system
 - [healing](healing.md): repair in place, entry by entry
+- [importing](importing.md): an import writes the log and the index once, and keeps no bookmark
 - [backup](backup.md): a backup is the committed batches, byte for byte
 
 ## Replication
@@ -117,4 +118,5 @@ Nothing here is part of the build.
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
 - [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, not yet adopted
 - [segment-copy](paths/segment-copy/README.md): catching up by copying files
+- [import-source](paths/import-source/Source.java): the lines that imports were timed with
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority

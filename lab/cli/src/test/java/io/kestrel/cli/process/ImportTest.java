@@ -56,18 +56,42 @@ class ImportTest extends RealProcessTest {
 
         for (LocalNode node : cluster.nodes()) requireStartedWithoutReplay(node);
         requireOldHistoryHolds(guide, 101_000);
+
         cluster.killAllAndLoseSeals();
         assertThat(terminal.start(on(n1, lastRun))
                         .awaitEnd()
                         .endedWith(ExitCode.FAILED)
                         .err())
                 .contains("A cluster has run on");
-
-        // From here on it is a cluster like any other.
-        n1.wipe();
         cluster.startAll();
         cluster.awaitReady();
         assertThat(logOfEveryNode()).hasSize(101_001);
+    }
+
+    /** The imported entries name no voters, so the first files that it copies do not say who votes. */
+    @Test
+    void aVoterThatLosesItsDiskCopiesTheImportedFilesFromTheOthers() throws IOException {
+        Terminal terminal = closedAfterwards(new Terminal(dir));
+        terminal.export("_JAVA_OPTIONS", "-Xmx64m");
+        Files.writeString(dir.resolve("history"), OldStore.lines(1, 160_000));
+        terminal.run("kestrel import history --dir cluster --base-port 0");
+        start(options(3).customise(spec -> spec.plusArguments("--segment-mib", "1", "--index-memory-mib", "8")));
+        LocalNode emptied = cluster.followers().getFirst();
+
+        emptied.kill();
+        emptied.wipe();
+        emptied.start();
+        emptied.awaitReady();
+
+        assertThat(emptied.output()).contains("The copied segments are in the log");
+        emptied.restart();
+        emptied.awaitReady();
+        kestrel("member", "transfer-leader", emptied.id(), "--timeout", "120").succeeded();
+        cluster.allBut(emptied).getFirst().kill();
+        assertThat(client().append(OldStore.order(17))).isEqualTo(duplicateAt(33, 34));
+        assertThat(client().append(sale("99", "ada"))).isInstanceOf(AppendResult.Conflict.class);
+        committed(client().append(sale("new", "ada")));
+        assertThat(logOfEveryNode()).hasSize(160_001);
     }
 
     @Test
@@ -161,6 +185,9 @@ class ImportTest extends RealProcessTest {
         cluster.awaitReady();
 
         assertThat(kestrel("read", "--export").succeeded().out()).isEqualTo(keyless);
+        assertThat(kestrel("read", "--export", "--after", "400").succeeded().out().lines())
+                .as("from the middle of a batch on the disk")
+                .isEqualTo(keyless.lines().skip(400).toList());
         assertThat(client().append(sale("7", "ada"))).isInstanceOf(AppendResult.Conflict.class);
         kestrel("verify").succeeded();
     }

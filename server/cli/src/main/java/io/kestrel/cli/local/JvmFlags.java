@@ -116,7 +116,11 @@ public final class JvmFlags {
     /** For a long job whose pauses nobody waits for. */
     public static List<String> forThroughput() {
         List<String> flags = new ArrayList<>(required());
-        flags.addAll(List.of("-XX:InitialRAMPercentage=4", "-XX:MaxRAMPercentage=25", "-XX:+UseParallelGC"));
+        flags.addAll(List.of(
+                "-XX:InitialRAMPercentage=4",
+                "-XX:MaxRAMPercentage=25",
+                "-XX:+UseG1GC",
+                "-XX:+UseCompactObjectHeaders"));
         if (hasHugePages()) flags.add("-XX:+UseTransparentHugePages");
         return List.copyOf(flags);
     }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.remote;
 
+import static io.kestrel.model.Invariants.check;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
@@ -24,6 +25,9 @@ import java.util.stream.Collectors;
 record Export(ConnectOptions connection, Output output) {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
+    /** Not zero, which a node would take for the start of the log. */
+    private static final ChainHash UNKNOWN_HASH = new ChainHash(-1, -1);
+
     void print(long after, Consistency consistency) {
         long head;
         UUID history;
@@ -42,9 +46,11 @@ record Export(ConnectOptions connection, Output output) {
         }
         try (source) {
             // This is later than every real head at that position, so the first batch is the one with the next event.
-            ChainHead reached = new ChainHead(after, ChainHash.ZERO, Long.MAX_VALUE);
+            ChainHead reached = new ChainHead(after, UNKNOWN_HASH, Long.MAX_VALUE);
             while (reached.position() < head) {
                 for (Batch batch : source.after(reached, true, false).batches()) {
+                    boolean follows = reached.hash().equals(UNKNOWN_HASH) ? batch.firstPosition() <= after + 1 : reached.accepts(batch);
+                    check(follows, "the batch at %d does not follow position %d", batch.firstPosition(), reached.position());
                     print(batch, after, head);
                     reached = batch.head();
                 }

@@ -39,8 +39,8 @@ public final class BatchCursor {
     /** Any number of batches without events may follow the last event, so it steps over them in growing strides. */
     private long lastEntryThrough() {
         boolean atOrigin = through.position() <= reader.fingerprint(0).chain().position();
-        long last =
-                atOrigin ? 0 : reader.recordHolding(through.position()).header().index();
+        // The batch that holds the position may end beyond it.
+        long last = atOrigin ? 0 : reader.recordHolding(through.position()).header().index() - 1;
         for (long stride = 1; stride > 0; ) {
             if (last + stride <= catalog.tip().index()
                     && !through.isBefore(reader.fingerprint(last + stride).chain())) {

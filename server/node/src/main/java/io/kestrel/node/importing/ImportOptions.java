@@ -2,6 +2,7 @@ package io.kestrel.node.importing;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.node.config.NodeSize;
 import java.time.Duration;
 
 /**
@@ -23,7 +24,8 @@ public record ImportOptions(LogOptions log, IndexOptions index, int bytesPerSync
                 .withCompactionBytesPerSecond(1024 * MIB)
                 .withFlushAge(Duration.ofMinutes(1))
                 .withMostTagFilterBytes(0);
-        return new ImportOptions(LogOptions.defaults(), index, Math.clamp(heapBytes / 64, 1 << 20, 16 << 20));
+        // Segments get the size that a node with this heap would give them.
+        return new ImportOptions(NodeSize.forThisProcess().log(), index, Math.clamp(heapBytes / 64, 1 << 20, 16 << 20));
     }
 
     /** For tests: a few thousand events cross every boundary. */
