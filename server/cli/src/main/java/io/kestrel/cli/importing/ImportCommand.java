@@ -105,7 +105,8 @@ public final class ImportCommand implements Runnable {
     public void run() {
         if ((data == null) == (dir == null))
             throw CommandFailure.invalid("Say where to import to, with either --data or --dir.");
-        if (status || check ? !files.isEmpty() || dir != null : files.isEmpty())
+        boolean inspects = status || check;
+        if (inspects != files.isEmpty() || (inspects && dir != null))
             throw CommandFailure.invalid(
                     "Give the files to import, or '-' for standard input. --status and --check take only --data.");
         Progress.during(this::explainFailures, output, reporter::describe);
