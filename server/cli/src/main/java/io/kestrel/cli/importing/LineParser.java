@@ -1,6 +1,7 @@
 package io.kestrel.cli.importing;
 
 import static io.kestrel.model.InvalidRequestException.malformed;
+import static io.kestrel.model.Invariants.check;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -17,8 +18,10 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +45,10 @@ final class LineParser {
     /** Given bytes, Jackson would guess at UTF-16 and let overlong UTF-8 through. */
     private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
+    private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
+
     private char[] line = new char[4096];
+    private ByteBuffer dataBytes = ByteBuffer.allocate(line.length);
 
     /**
      * Null for a blank line.
@@ -51,7 +57,10 @@ final class LineParser {
      */
     @Nullable
     SourceEvent parse(byte[] bytes, int from, int to) {
-        if (line.length < to - from) line = new char[to - from];
+        if (line.length < to - from) {
+            line = new char[to - from];
+            dataBytes = ByteBuffer.allocate(line.length);
+        }
         CharBuffer text = CharBuffer.wrap(line);
         if (decoder.reset()
                 .decode(ByteBuffer.wrap(bytes, from, to - from), text, true)
@@ -116,9 +125,11 @@ final class LineParser {
             return Data.of(new String(line, from, to - from));
         }
         expect(json, JsonToken.VALUE_STRING, "data", "a string, an object or a list");
-        String text = json.getText();
-        Limits.utf8Bytes("data", text);
-        return Data.of(text);
+        CharBuffer text = CharBuffer.wrap(json.getTextCharacters(), json.getTextOffset(), json.getTextLength());
+        if (encoder.reset().encode(text, dataBytes.clear(), true).isError())
+            throw malformed("data", "holds half of a surrogate pair; give valid Unicode");
+        check(!text.hasRemaining(), "a string is no longer than the line that spells it");
+        return Data.wrap(Arrays.copyOf(dataBytes.array(), dataBytes.position()));
     }
 
     private static Data base64(String text) {

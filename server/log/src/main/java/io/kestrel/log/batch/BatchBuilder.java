@@ -4,24 +4,25 @@ import static io.kestrel.model.Invariants.check;
 
 import java.util.Arrays;
 
-/** Makes a chain of batches from events that keep timestamps of their own. A batch takes that of its last event. */
+/**
+ * Gathers events that keep timestamps of their own into one batch, which takes that of its last event. Sealing needs the hash
+ * of the batch before, but gathering does not, so the two can run on different threads.
+ */
 public final class BatchBuilder {
-    private final long term;
-    private final FieldWriter out = new FieldWriter(Batch.HEADER_BYTES);
-    private ChainHead previous;
+    private final long afterPosition;
+    private final FieldWriter out;
     private int eventCount;
     private long timestampMillis;
 
-    public BatchBuilder(ChainHead previous, long term) {
-        this.previous = previous;
-        this.term = term;
-        this.timestampMillis = previous.timestampMillis();
+    public BatchBuilder(long afterPosition, int expectedBytes) {
+        this.afterPosition = afterPosition;
+        out = new FieldWriter(expectedBytes);
         out.skip(Batch.HEADER_BYTES);
     }
 
     /** Begins with the events of a batch that was sealed too early, so that more can join them. */
     public void reopen(Batch batch) {
-        check(eventCount == 0 && previous.accepts(batch), "only the next batch can be reopened");
+        check(eventCount == 0 && batch.firstPosition() == afterPosition + 1, "only the next batch can be reopened");
         check(batch.controlRecords().isEmpty(), "no event may follow a control record");
         out.raw(Arrays.copyOfRange(batch.bytes(), Batch.HEADER_BYTES, batch.bytes().length));
         eventCount = batch.eventCount();
@@ -31,7 +32,8 @@ public final class BatchBuilder {
     public void add(EncodedEvent event, long eventMillis) {
         check(eventMillis >= timestampMillis, "timestamp %d is before %d", eventMillis, timestampMillis);
         timestampMillis = eventMillis;
-        event.writeTo(out, previous.position() + ++eventCount, eventMillis);
+        eventCount++;
+        event.writeTo(out, afterPosition + eventCount, eventMillis);
     }
 
     public boolean isEmpty() {
@@ -43,14 +45,14 @@ public final class BatchBuilder {
         return out.size();
     }
 
-    /** Returns the batch, and begins the one that follows it. */
-    public Batch seal() {
+    public Batch seal(ChainHead previous, long term) {
         check(eventCount > 0, "a batch holds something");
-        Batch batch =
-                Batch.sealStamped(Arrays.copyOf(out.array(), out.size()), eventCount, previous, term, timestampMillis);
-        previous = batch.head();
-        eventCount = 0;
-        out.truncate(Batch.HEADER_BYTES);
-        return batch;
+        check(
+                previous.position() == afterPosition,
+                "a batch after %d cannot follow %d",
+                afterPosition,
+                previous.position());
+        check(previous.timestampMillis() <= timestampMillis, "timestamps never decrease");
+        return Batch.sealStamped(Arrays.copyOf(out.array(), out.size()), eventCount, previous, term, timestampMillis);
     }
 }

@@ -48,10 +48,6 @@ final class FieldWriter {
         System.arraycopy(source, 0, bytes, at, source.length);
     }
 
-    void truncate(int length) {
-        size = length;
-    }
-
     byte[] array() {
         return bytes;
     }

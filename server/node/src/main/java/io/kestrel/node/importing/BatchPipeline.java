@@ -1,7 +1,10 @@
 package io.kestrel.node.importing;
 
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.index.EventIndex;
-import io.kestrel.log.batch.Batch;
+import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.log.batch.BatchBuilder;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Causes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,33 +15,36 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** Hands batches to one thread that writes the log, and to another that indexes them. Only a few syncs' worth are in flight. */
+/** Seals batches, writes them to the log and indexes them, each on a thread of its own. Only a few syncs' worth are in flight. */
 final class BatchPipeline implements AutoCloseable {
     private static final int MOST_IN_FLIGHT = 4;
     private static final long LOOK_MILLIS = 100;
 
     private final ImportFolder folder;
     private final EventIndex index;
+    private final ExecutorService sealThread = newThread("kestrel-import-seal");
     private final ExecutorService logThread = newThread("kestrel-import-log");
     private final ExecutorService indexThread = newThread("kestrel-import-index");
     private final ArrayDeque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
 
     // Each step follows the one before it, so that none runs after a failure.
+    private CompletableFuture<ChainHead> sealedThrough;
     private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> indexed = CompletableFuture.completedFuture(null);
 
-    private List<Batch> gathered = new ArrayList<>();
+    private List<BatchBuilder> gathered = new ArrayList<>();
     private long gatheredBytes;
     private volatile boolean closed;
 
     BatchPipeline(ImportFolder folder, EventIndex index) {
         this.folder = folder;
         this.index = index;
+        sealedThrough = CompletableFuture.completedFuture(index.head());
     }
 
-    void add(Batch batch) {
+    void add(BatchBuilder batch) {
         gathered.add(batch);
-        gatheredBytes += batch.bytes().length;
+        gatheredBytes += batch.sizeBytes();
         if (gatheredBytes < folder.options.bytesPerSync()) return;
         send();
         while (inFlight.size() > MOST_IN_FLIGHT) await(inFlight.remove());
@@ -54,28 +60,42 @@ final class BatchPipeline implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        sealThread.shutdown();
         logThread.shutdown();
         indexThread.shutdown();
     }
 
     private void send() {
         requireRoom();
-        List<Batch> batches = gathered;
+        List<BatchBuilder> batches = gathered;
         gathered = new ArrayList<>();
         gatheredBytes = 0;
-        written = written.thenRunAsync(() -> addToLog(batches), logThread);
+        var sealed = sealedThrough.thenApplyAsync(previous -> seal(batches, previous), sealThread);
+        sealedThrough = sealed.thenApply(prepared -> prepared.getLast().batch().head());
+        written = written.thenAcceptBothAsync(sealed, (_, prepared) -> addToLog(prepared), logThread);
         // The index may run ahead of the log in memory. Its files never do.
-        indexed = indexed.thenRunAsync(() -> addToIndex(batches), indexThread);
+        indexed = indexed.thenAcceptBothAsync(sealed, (_, prepared) -> addToIndex(prepared), indexThread);
         inFlight.add(CompletableFuture.allOf(written, indexed));
     }
 
-    private void addToLog(List<Batch> batches) {
-        if (!closed) folder.batches.append(batches);
+    private static List<PreparedBatch> seal(List<BatchBuilder> batches, ChainHead after) {
+        List<PreparedBatch> sealed = new ArrayList<>(batches.size());
+        for (BatchBuilder batch : batches) {
+            ChainHead previous =
+                    sealed.isEmpty() ? after : sealed.getLast().batch().head();
+            sealed.add(PreparedBatch.spelled(batch.seal(previous, RestoreMark.TERM)));
+        }
+        return sealed;
     }
 
-    private void addToIndex(List<Batch> batches) {
-        for (Batch batch : batches) {
-            if (batch.bytes().length >= ImportedLog.BATCH_BYTES) index.add(batch);
+    private void addToLog(List<PreparedBatch> batches) {
+        if (!closed)
+            folder.batches.append(batches.stream().map(PreparedBatch::batch).toList());
+    }
+
+    private void addToIndex(List<PreparedBatch> batches) {
+        for (PreparedBatch prepared : batches) {
+            if (prepared.batch().bytes().length >= ImportedLog.BATCH_BYTES) index.add(prepared);
         }
     }
 

@@ -4,7 +4,6 @@ import static io.kestrel.model.InvalidRequestException.malformed;
 import static io.kestrel.model.InvalidRequestException.tooLarge;
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexView;
@@ -61,7 +60,6 @@ public final class Importer implements AutoCloseable {
     private final Settings settings;
     private final EventIndex index;
     private final BatchPipeline pipeline;
-    private final BatchBuilder builder;
     private final KeyCheck keys = new KeyCheck();
 
     /** The last position that earlier runs took. */
@@ -70,6 +68,7 @@ public final class Importer implements AutoCloseable {
     /** The events so far of an append that is not complete. */
     private final List<Timed> append = new ArrayList<>();
 
+    private BatchBuilder builder;
     private long appendBytes;
     private boolean begun;
     private volatile boolean reachedNewEvents;
@@ -88,7 +87,7 @@ public final class Importer implements AutoCloseable {
         held = folder.head().position();
         taken = held;
         reachedNewEvents = held == 0;
-        builder = new BatchBuilder(folder.batches.endOfFullBatches(), RestoreMark.TERM);
+        builder = ImportedLog.newBatchAfter(folder.batches.endOfFullBatches().position());
         if (folder.batches.shortBatch() instanceof Batch last) {
             builder.reopen(last);
             for (AppendKey key : AppendKey.allIn(last)) keys.take(key.key(), key.firstPosition());
@@ -141,7 +140,7 @@ public final class Importer implements AutoCloseable {
 
     /** Syncs every whole append that has been taken. Nothing can be added afterwards. */
     public void save() {
-        if (taken > held && !builder.isEmpty()) pipeline.add(builder.seal());
+        if (taken > held && !builder.isEmpty()) endBatch();
         pipeline.drain();
         check(
                 folder.head().position() == taken,
@@ -256,7 +255,12 @@ public final class Importer implements AutoCloseable {
         check(position - append.size() == taken, "an append that ends at %d does not follow %d", position, taken);
         for (Timed timed : append) builder.add(timed.event().encoded(), timed.timestampMillis());
         taken = position;
-        if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) pipeline.add(builder.seal());
+        if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
+    }
+
+    private void endBatch() {
+        pipeline.add(builder);
+        builder = ImportedLog.newBatchAfter(taken);
     }
 
     private void requireComplete(OptionalLong expected) {
