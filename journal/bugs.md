@@ -145,3 +145,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - The ahead-of-time cache held machine code for the processor that made it, so a container image could have crashed on another. Found by reading, not by a run. `ReleaseTest`
 - `torture` passed even if its own clients were so starved that they offered almost none of the load. `CheckerTest`, "clients that held most errands back"
 - On two cores the planted "acknowledgement before sync" was not reported as lost data: the store saw the loss by its voters' floors, and stopped. The test was at fault. `PlantedBugTest`
+- `read --export --after` left out the rest of a batch that it began within, if that batch was on the disk: the log's cursor stepped over the batch that held the position. Found by counting an export's lines. `ImportTest.eventsWithNoKeyAreServedAndCheckedLikeAnyOthers`

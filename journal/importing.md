@@ -55,4 +55,21 @@ Reads never show keys, and whoever knows a key can send with it, so `read --expo
 
 ## Figures
 
-FIGURES
+8 million events from [a generator](paths/import-source/Source.java) (`java Source.java 8000000 260 v7`): 3.9 GB of JSON in the page cache, 2.8 GB of log and 0.2 GB of index, with three tags an event and
+a key for each append of 1.7 events. They ran on 8 cores of a busy virtual machine of 32, whose disk took 640 MB/s with syncs. The whole time includes the JVM's start and about 2 s of saving the index.
+
+| | Whole run, s | Events/s while importing | Processor time, s: user + system |
+|---|--:|--:|--:|
+| Hashing on the serial thread, two runs | 14.2, 15.4 | 770,000, 740,000 | 52 + 6, 50 + 5 |
+| **Hashing on a thread of its own,** two runs | 10.2, 10.4 | 1,090,000, 1,110,000 | 50 + 4, 52 + 4 |
+| Random keys, three runs | 19.3, 19.2, 14.4 | 470,000, 490,000, 740,000 | 58 + 48, 54 + 53, 56 + 26 |
+| From gzip, one run | 18.0 | 560,000 | 55 + 35 |
+| The same source again, only compared | 8.3 | | 26 + 10 |
+| Its last 1,000 lines again | 1.2 | | |
+| `--check` | 11.3 | | 14 + 4 |
+
+The system time varied tenfold, also between runs of one source, and its cause was not found. So the two slow rows may say more about the machine than about keys or gzip.
+One voter was ready on the result 2.3 s after `kestrel up` was typed, its founding included. The parallel collector paused for 1.2 to 2.5 s of a run, and G1 for 0.4.
+
+*Wrong guess.* That the log's cursor could begin within a batch, as its comment said. No caller had asked that before the export. Its test passed all the same, because the
+head that it made up had the hash zero, which a node that still has the first batch in memory takes for the start of the log.

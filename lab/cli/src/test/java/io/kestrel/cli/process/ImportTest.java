@@ -185,7 +185,10 @@ class ImportTest extends RealProcessTest {
         cluster.awaitReady();
 
         assertThat(kestrel("read", "--export").succeeded().out()).isEqualTo(keyless);
-        assertThat(kestrel("read", "--export", "--after", "400").succeeded().out().lines())
+        assertThat(kestrel("read", "--export", "--after", "400")
+                        .succeeded()
+                        .out()
+                        .lines())
                 .as("from the middle of a batch on the disk")
                 .isEqualTo(keyless.lines().skip(400).toList());
         assertThat(client().append(sale("7", "ada"))).isInstanceOf(AppendResult.Conflict.class);

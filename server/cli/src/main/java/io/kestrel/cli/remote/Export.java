@@ -1,6 +1,7 @@
 package io.kestrel.cli.remote;
 
 import static io.kestrel.model.Invariants.check;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
@@ -49,8 +50,14 @@ record Export(ConnectOptions connection, Output output) {
             ChainHead reached = new ChainHead(after, UNKNOWN_HASH, Long.MAX_VALUE);
             while (reached.position() < head) {
                 for (Batch batch : source.after(reached, true, false).batches()) {
-                    boolean follows = reached.hash().equals(UNKNOWN_HASH) ? batch.firstPosition() <= after + 1 : reached.accepts(batch);
-                    check(follows, "the batch at %d does not follow position %d", batch.firstPosition(), reached.position());
+                    boolean follows = reached.hash().equals(UNKNOWN_HASH)
+                            ? batch.firstPosition() <= after + 1
+                            : reached.accepts(batch);
+                    check(
+                            follows,
+                            "the batch at %d does not follow position %d",
+                            batch.firstPosition(),
+                            reached.position());
                     print(batch, after, head);
                     reached = batch.head();
                 }

@@ -40,7 +40,8 @@ public final class BatchCursor {
     private long lastEntryThrough() {
         boolean atOrigin = through.position() <= reader.fingerprint(0).chain().position();
         // The batch that holds the position may end beyond it.
-        long last = atOrigin ? 0 : reader.recordHolding(through.position()).header().index() - 1;
+        long last =
+                atOrigin ? 0 : reader.recordHolding(through.position()).header().index() - 1;
         for (long stride = 1; stride > 0; ) {
             if (last + stride <= catalog.tip().index()
                     && !through.isBefore(reader.fingerprint(last + stride).chain())) {
