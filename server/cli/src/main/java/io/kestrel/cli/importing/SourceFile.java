@@ -52,7 +52,7 @@ record SourceFile(Path path) {
                 return read;
             }
 
-            /** Some releases of Java look for a further gzip member only if this is positive, which in a pipe is luck. */
+            // Some releases of Java look for a further gzip member only if this is positive. In a pipe that is luck.
             @Override
             public int available() {
                 return 1;
