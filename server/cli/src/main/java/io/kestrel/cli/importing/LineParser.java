@@ -91,7 +91,8 @@ final class LineParser {
         UUID id = null;
         Map<String, String> metadata = Map.of();
         int seen = 0;
-        while (json.nextFieldName() instanceof String field) {
+        while (json.nextToken() == JsonToken.FIELD_NAME) {
+            String field = json.currentName();
             int number = FIELDS.indexOf(field);
             if (number < 0) throw malformed(echo(field), "is not a known field; use " + String.join(", ", FIELDS));
             if ((seen & (1 << number)) != 0) throw malformed(field, "is given twice");
