@@ -222,7 +222,7 @@ class ImportTest extends RealProcessTest {
 
     private static void requireStartedWithoutReplay(LocalNode node) {
         Map<String, Object> details = node.status().orElseThrow().details();
-        assertThat(((Number) details.get("indexRebuilds")).intValue()).isZero();
+        assertThat(details.get("indexRebuilds")).hasToString("0");
         assertThat(details.toString()).containsPattern("bootIndex=[1-9]\\d\\d\\b");
     }
 
