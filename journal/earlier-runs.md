@@ -12,7 +12,7 @@ disk, with sync on, and the build is `42792f3`. Such machines differ, and so do 
 
 ## The main job
 
-`./kestrel bench onsale`, timed alternately with `first-version` on a machine that ran nothing else.
+`./kestrel bench onsale`, timed alternately with the first version, `0ab8097`, on a machine that ran nothing else.
 
 | | Target | Run 1 | Run 2 | Run 3 |
 |---|---|--:|--:|--:|
@@ -24,10 +24,10 @@ disk, with sync on, and the build is `42792f3`. Such machines differ, and so do 
 | Bystanders | 4 × floor | 10, **34**, 55, 123 | 10, **47**, 83, 250 | 9, **29**, 66, 217 |
 | Subscribers' lag, p99 | 4 × floor | **25** | **36** | **22** |
 | The leader's memory (MiB) | 8,192 | 6,053 | 6,029 | 6,030 |
-| `first-version`: committed a second | | 20,742 | 43,064 | 43,018 |
-| `first-version`: calls with no answer | | 3.7 million | 2.8 million | 2.9 million |
+| `0ab8097`: committed a second | | 20,742 | 43,064 | 43,018 |
+| `0ab8097`: calls with no answer | | 3.7 million | 2.8 million | 2.9 million |
 
-The host was busy during the first run of `first-version`. On the same kind of machine `4046d2a` had p99s of 42 to 77 ms for sales, 49 to 90 for refusals and 30 to 47 for
+The host was busy during the first run of `0ab8097`. On the same kind of machine `4046d2a` had p99s of 42 to 77 ms for sales, 49 to 90 for refusals and 30 to 47 for
 bystanders, so the changes since then do not show in a run this short. Its driver also had 10 event loops, not 16. The best run that we have seen, of `c282de8` on another machine, had 18, 23 and 17.
 [The journal](gains.md) times the earlier gains one by one, at a sixth of the rate.
 
@@ -132,3 +132,21 @@ build reached 154,431 on this one, before [compaction was rate-limited](index-co
 | `fleet`, 1,000 nodes on 30 machines ([all runs](read-replicas.md#measured)) | Slowdown 0.92, though the leader's host was busy; lag 88 ms (148 and **498** on earlier builds); egress ratio 1.02; at most 189 MiB; healed in 6.2 s | 1.5, 250 ms, 1.5, 200 MiB |
 | `fleet`, 150 nodes on 24 cores, an earlier build | Lag 135 ms; slowdown **16** | 250 ms, 1.5 |
 | `fleet --large`, 10 replicas on machines of their own (`67b8594`) | 120,868 a second, lag 131 ms, slowdown 1.45 with five voters; **677 ms and 4.0** with three | 120,000 |
+
+## A later build in its first rush, against `4f49d9d`
+
+`./kestrel train`, then `./kestrel bench onsale --seconds 30` on `7b766591`. That is half of the default 60 s. It ran alternately
+with `4f49d9d` (`--no-rehearsal --seconds 30`), which has no `train`.
+
+| | Target | Run 1 | Run 2 | Run 3 | `4f49d9d` |
+|---|---|--:|--:|--:|--:|
+| Committed a second | 120,000 | 121,282 | 121,199 | 121,377 | 121,605, 121,600, 121,415 |
+| Calls with no answer | 0 | **877** | 0 | 0 | 0, 0, 0 |
+| The floor's p99 (ms) | | 3.24 | 3.97 | 3.71 | 20.7, 4.21, 2.92 |
+| p99 of hot sales (ms) | 10 × floor | **194** | **145** | **98** | **582, 509, 374** |
+| Of hot refusals | 10 × floor | **422** | **231** | **106** | **1,539, 1,104, 797** |
+| Of bystanders in the rush | 10 × floor | **271** | **163** | **92** | not reported |
+| Of all bystanders | 4 × floor | **569** | **62** | **39** | **261, 234, 180** |
+| Of subscribers' lag | 4 × floor | **361** | **34** | **28** | **134, 150, 141** |
+| Cores for 100,000 a second, clients included | 14 | **18.9** | **19.6** | **19.4** | **20.4, 20.2, 20.1** |
+| The leader's memory (MiB) | 8,192 | 7,110 | 7,100 | 7,072 | 5,926, 5,957, 5,936 |

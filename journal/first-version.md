@@ -1,6 +1,6 @@
 # The first version
 
-The tag `first-version` is commit `0ab8097e0517`. Everything later is measured against it. It had the whole commit path, the
+The first version is commit `0ab8097`. Everything later is measured against it. It had the whole commit path, the
 rejoin rules, healing, turns and groups, and no tuning.
 
 Three voters and the load on one 32-core virtual machine that ran nothing else. Every audit passed.

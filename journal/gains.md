@@ -1,16 +1,16 @@
 # What each gain was worth
 
 The steps in [tail-latency](tail-latency.md) and [client-cost](client-cost.md) were mostly chosen on single runs. Here ten of them are timed against
-their parents and against [`first-version`](first-version.md), on the on-sale and on `spread`.
+their parents and against [the first version](first-version.md), `0ab8097`, on the on-sale and on `spread`.
 
 **Together they show clearly. Alone, four are outside the noise, two perhaps, and four are not.** That holds for 8 cores and a sixth of the
-full rate, which `first-version` carries too. The steps were made for 32 cores, and were not timed one by one there.
+full rate, which `0ab8097` carries too. The steps were made for 32 cores, and were not timed one by one there.
 
 ## How
 
 Three voters and the load shared a virtual machine with 8 cores. The builds of each table ran in turn on one machine, three times round, with seeds 1 to 3.
 Compare only within a table. Each cell has the three runs in order; cores are for each 100,000 commits a second, and waits are in ms. Every audit passed.
-Each build brings its own driver and JVM flags. One run of `first-version` could not start, because its port was taken, and was made after the others.
+Each build brings its own driver and JVM flags. One run of `0ab8097` could not start, because its port was taken, and was made after the others.
 
 A difference counts here if all three runs of one build beat all three of the other. Equal builds do that one time in ten, and we compare
 many figures, so one such difference alone is weak evidence. The p99s are the weakest: `61dc636` is worse than `acb9079` by this rule on one shape, and better on the other.
@@ -30,7 +30,7 @@ Ratios are of the means.
 | `d03daf7` names hashed early | Bystanders' p99 is **worse** | Nothing | No |
 | `f36e60e` stubs | Nothing, in the long runs either | 5% **more** cores, as [expected](index-stubs.md) of new tags | No |
 | `7b8af8d` JIT flags, rehearsal | Nothing clear | The p99 is **worse** | No |
-| All, from `first-version` to `a2e59f7` | The p99s fall to between a seventh and a third, and the driver takes 40% less. In all 12% fewer cores, which is outside the noise on only one of two machines. | The p99 falls to an eighth; 11% fewer cores | Yes |
+| All, from `0ab8097` to `a2e59f7` | The p99s fall to between a seventh and a third, and the driver takes 40% less. In all 12% fewer cores, which is outside the noise on only one of two machines. | The p99 falls to an eighth; 11% fewer cores | Yes |
 
 "No" means not at this size. The serial step is nearly idle at 20,000 a second, so hashing early has nothing to relieve. The long runs hold about 4 million
 appends, and the drift that stubs removed was seen after 12 million. The rehearsal changes the benchmark and not the store.
@@ -42,7 +42,7 @@ every call. A named step's parent is the row above it.
 
 | First machine | Cores: all | Driver | p99: hot sales | Hot refusals | Bystanders | Subscribers |
 |---|---|---|---|---|---|---|
-| `first-version` | 29.7, 30.0, 29.1 | 8.6, 8.8, 8.6 | 65, 81, 111 | 77, 339, 145 | 156, 272, 264 | 67, 124, 132 |
+| `0ab8097` | 29.7, 30.0, 29.1 | 8.6, 8.8, 8.6 | 65, 81, 111 | 77, 339, 145 | 156, 272, 264 | 67, 124, 132 |
 | `7a1f4ac` | 28.5, 28.6, 28.9 | 7.4, 7.4, 7.6 | 79, 85, 114 | 82, 72, 132 | 204, 140, 103 | 31, 42, 33 |
 | `d423294` buyers on the event loops | 28.3, 29.4, 30.2 | 7.4, 7.2, 7.6 | 88, 90, 70 | 96, 96, 69 | 239, 355, 264 | 45, 112, 42 |
 | `acb9079` the client's transport | 29.6, 28.3, 28.7 | 6.6, 6.1, 6.2 | 44, 127, 106 | 57, 54, 105 | 115, 169, 117 | 39, 38, 37 |
@@ -53,7 +53,7 @@ every call. A named step's parent is the row above it.
 
 | Second machine | Cores: all | Driver | p99: hot sales | Hot refusals | Bystanders | Subscribers |
 |---|---|---|---|---|---|---|
-| `first-version` | 27.7, 27.6, 26.7 | 7.6, 7.4, 7.2 | 35, 122, 81 | 99, 71, 87 | 123, 116, 283 | 165, 66, 107 |
+| `0ab8097` | 27.7, 27.6, 26.7 | 7.6, 7.4, 7.2 | 35, 122, 81 | 99, 71, 87 | 123, 116, 283 | 165, 66, 107 |
 | `5fd269f` | 25.5, 26.5, 25.8 | 5.8, 6.1, 5.9 | 57, 42, 54 | 38, 55, 50 | 81, 86, 158 | 20, 25, 26 |
 | `ebbd15f` flush on one thread | 25.8, 24.4, 25.7 | 6.1, 5.6, 5.8 | 54, 19, 38 | 42, 15, 35 | 38, 48, 38 | 21, 16, 17 |
 | `f36e60e` stubs | 26.0, 25.9, 24.9 | 5.9, 5.9, 5.5 | 36, 37, 25 | 27, 55, 12 | 37, 54, 79 | 17, 22, 22 |
@@ -77,7 +77,7 @@ With `--scale 0.25` and 20 s. Every run committed at least 30,361 a second and a
 
 | A heavier load | Cores: all | Driver | p99: hot sales | Hot refusals | Bystanders | Subscribers |
 |---|---|---|---|---|---|---|
-| `first-version` | 20.5, 20.7, 21.2 | 6.2, 6.6, 6.9 | 205, 130, 594 | 260, 213, 909 | 386, 588, 513 | 215, 826, 268 |
+| `0ab8097` | 20.5, 20.7, 21.2 | 6.2, 6.6, 6.9 | 205, 130, 594 | 260, 213, 909 | 386, 588, 513 | 215, 826, 268 |
 | `7a1f4ac` | 19.9, 19.7, 20.9 | 5.4, 5.0, 5.7 | 169, 175, 89 | 185, 259, 120 | 238; 1,785; 313 | 65, 92, 67 |
 | `d03daf7` | 20.7, 19.7, 19.7 | 5.0, 4.7, 4.7 | 111, 95, 69 | 132, 125, 54 | 191, 356, 116 | 59, 52, 37 |
 | `f36e60e` | 19.9, 20.0, 19.1 | 4.7, 4.6, 4.5 | 49, 244, 158 | 79, 351, 260 | 66, 191, 112 | 26, 55, 27 |
@@ -91,7 +91,7 @@ buyers find their seat sold, and answered every call.
 
 | Build | Cores: all | Driver | p50 | p99 |
 |---|---|---|---|---|
-| `first-version` | 12.2, 12.5, 12.1 | 3.4, 3.5, 3.8 | 14, 10, 43 | 304, 334, 606 |
+| `0ab8097` | 12.2, 12.5, 12.1 | 3.4, 3.5, 3.8 | 14, 10, 43 | 304, 334, 606 |
 | `7a1f4ac` | 12.3, 14.6, 12.1 | 3.2, 3.1, 3.0 | 4, 54, 11 | 250, 998, 332 |
 | `d423294` buyers on the event loops | 12.6, 12.3, 11.8 | 3.0, 2.9, 2.9 | 4, 7, 5 | 561, 423, 551 |
 | `acb9079` the client's transport | 12.5, 12.1, 12.0 | 2.8, 2.6, 2.6 | 4, 8, 5 | 329, 458, 294 |
@@ -112,7 +112,7 @@ At `--rate 90000` the machine is full. A trial is cut short when a second's wort
 
 | Build | Committed a second | No answer | p50 | p99 | Cut short |
 |---|---|---|---|---|---|
-| `first-version` | 69,865; 80,326; 72,996 | 0, 0, 0 | 508, 241, 467 | 1,823; 2,714; 2,020 | 3 |
+| `0ab8097` | 69,865; 80,326; 72,996 | 0, 0, 0 | 508, 241, 467 | 1,823; 2,714; 2,020 | 3 |
 | `d03daf7` | 64,721; 87,725; 87,047 | 2,651; 2,414; 0 | 592, 38, 33 | 3,105; 1,054; 487 | 1 |
 | `1b76eaf` | 86,981; 87,254; 88,392 | 0, 0, 0 | 120, 53, 51 | 973, 263, 291 | 0 |
 | `d453b00` spinning lock | 87,785; 85,545; 87,523 | 0, 0, 0 | 37, 21, 14 | 223, 497, 220 | 0 |
@@ -120,6 +120,6 @@ At `--rate 90000` the machine is full. A trial is cut short when a second's wort
 
 ## Wrong guesses
 
-- **That a smaller machine at a smaller rate would show the same ladder.** On 32 cores `first-version` collapses; on 8, at a quarter of the rate, it answers every call.
+- **That a smaller machine at a smaller rate would show the same ladder.** On 32 cores `0ab8097` collapses; on 8, at a quarter of the rate, it answers every call.
 - **That processor time would be the steady figure.** It was until the loops began to nap. Since then one build has taken 20.7 and 27.1 cores on the same machine,
   a wider range than any one step's gain.
