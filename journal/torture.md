@@ -98,3 +98,4 @@ Running the process tests' own JVM without its optimising compiler gained nothin
 Seed 658578014 of `ShortTortureTest`, without that compiler and on two cores that other work shared, had 15 late answers. The load began at 8.8 s and the log had 500 events
 at 11.8 s, yet the clients noted no answer of a voter, on any route, before 13 s. The first HTTP answers of all three voters were noted together at 16.6 s, one of them for an append that was
 stamped at 10.2 s. That points to the run's own process loading classes, and not to the nodes, but no profile has confirmed it. The next step is to use each route once before the load begins.
+Seed 592781303, with that compiler and two cores to itself, had 5 late answers, all within the first ten seconds of its load.
