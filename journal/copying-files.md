@@ -69,16 +69,65 @@ the start of the process, which took 9 to 12 s there before its first line.
 In the last three the warm-up was too short, so the p99 before the return was about a second and says nothing.
 The segments themselves arrived and were checked at the speed of the plain copy: 3.2 GB in 11 s, and 4.0 GB in 17 s. The index of 30 million took 10 s more.
 
+## The index beside the segments
+
+The index was at first copied after the segments, one file at a time. In a run of 33 s, the start of the process took 7, the segments 12, and the index 12,
+most of that for its check. Now it is copied several files at once, and checked, while the last segments arrive. The checked index is handed to the runtime that has
+the segments. They wait for it at most as long again as they took, since a long log's index takes hours.
+
+`bench catchup --empty --behind 30000000 --scale 0.03`, alternately, on two virtual machines of 8 cores, each with three voters and the load. Every audit passed. The p99 before the return was 5.9 to 8.4 ms.
+
+| | Seconds | Share of a plain copy | p99 ms during | Longest gap, ms |
+|---|---|---|---|---|
+| First machine: after the segments | 29.3, 22.4, 29.0 | 0.49, 0.49, 0.49 | 32, 42, 35 | 102, 87, 133 |
+| **Beside them** | 22.2, 23.0, 24.4 | 0.63, 0.67, 0.61 | 38, 39, 66 | 35, 83, 146 |
+| Second machine: after the segments | 17.1, 19.2, 18.5 | 0.95, 0.55, 0.64 | 28, 16, 17 | 59, 76, 77 |
+| **Beside them** | 18.2, 14.9, 15.5 | 0.76, 0.71, 0.69 | 30, 28, 31 | 106, 85, 84 |
+
+That is 13% less time on average, and a p99 that is a third higher for that time, since the same work shares the same cores. The plain copy itself ran at 265 to 406 MB/s, so one share says little.
+
+## A pace
+
+The same command on two more such machines, alternately.
+
+| | Seconds | Share of a plain copy | p99 ms, before → during | Longest gap, ms |
+|---|---|---|---|---|
+| **As it is** | 18.9, 19.5, 19.7 | 0.88, 0.53, 0.56 | 6.6 → 28, 7.5 → 60, 7.8 → 38 | 107, 115, 150 |
+| [At 150 MB a second](paths/paced-copy/README.md) | 38.0, 38.9, 38.9 | 0.39, 0.27, 0.34 | 7.2 → 11, 7.3 → 18, 6.7 → 16 | 33, 53, 43 |
+
+So on one machine the two targets are traded for each other. The pace was not kept: a voter is away for twice as long, and where it has a machine of its own the buyers hardly notice the copy.
+On a link that is faster than the one below, they might.
+
+## 200 million, on separate machines
+
+`bench catchup --seed 1 --scale 0.06 --behind 200000000 --connect …`, once. Three voters and the load each had a virtual machine of 8 cores, joined by a tunnel. The load was 7,200 appends a second, as in
+[the run with entries](catching-up.md#figures); the voters' disks had 2 GB left for it. The log lay on one disk and the index on another, and the source's page cache had been emptied.
+
+| | Seconds | Events/s | p99 ms, before → during | Longest gap |
+|---|--:|--:|---|--:|
+| Entries, on an earlier build | 205 | 990,000 | 20.9 → 20.6 | 55 ms |
+| **Files** | 80.4 | 2,511,000 | 23.1 → 25.2 | 27 ms |
+
+The process took 4 s to start. Then 21.9 GB of segments and 5.0 GB of index arrived and were checked in 74 s, at 360 MB a second, and the rest took 2 s. With no load it took 80 s too.
+The audit passed, every call was answered, and there was no election. The node refused 6,060 reads, and answered the first ones after that rightly.
+
+It would not have fitted before. A copy asked for twice its size in free space, though the log does not grow while segments are copied, and a node that refuses them needs the same room for the entries.
+
 ## Evidence
 
 `CopiedFilesTest` kills the receiver and the source half way, and damages the source, on real processes. With the check of the contents taken out, or the
 leader's new search, one of its tests fails. Fault runs copy too, since their segments are small: in three rounds 16 copies of segments and 3 of an index were put in place, and no promise was broken.
 
+Once their load changed rules several times a second, fault runs copied no index at all, because a witness gave no digest across a change of the rules. It now remembers
+what the last 256 changes added. Two new faults kill, freeze or damage the source half way. In a round of three minutes on five voters (`v2`, seed 217920300, with
+`--faults copy_source_dies,copy_source_damaged,wiped_disk,kill,power_loss,flipped_bit`), three copies broke off that way, and 7 of segments and 7 of an index were put in place. No promise was broken there, or in three shorter rounds on three voters, on earlier builds.
+
 One test's workload changed after it was written. In `CopiedFilesTest`, the empty voter's case gained 30 large appends, so that no barrier confirms the node before it is killed. Its assertions are the same.
 
 ## Missed
 
-- **70% of a plain copy, and a p99 that at most doubles.** What is left is the start of the process, and the index, which is copied only after the segments. A copy has no pace, only a window of 512 KiB pieces.
-- Nothing was measured on separate machines, at the full rate, or beyond 30 million events.
+- **A p99 that at most doubles, on one machine.** It is four to nine times higher on 8 cores that all share, and the longest gap passed 100 ms in some runs.
+- **70% of a plain copy** is reached in some runs and not in others. The start of the process, when it touches its heap, takes up to a third of the time.
+- Nothing was measured at the full rate.
 
 *Wrong guess.* That a read replica knows its leader. It hides that while it is out of date, so the ones that needed a copy most never began one.

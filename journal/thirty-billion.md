@@ -55,6 +55,15 @@ index files and 81 MiB of cache. The page cache was not capped. The limit on ope
 The 0.44 says little: the short log's p99 was unusually high in that run. The medians differ by a quarter. At scale 0.25 the cores were full, 51,587 calls had no answer, and
 the rate was just missed, where the short log carried it. The run was not profiled, so how much of that is the look-up of keys is not known.
 
+## Where a restart goes
+
+Three voters at scale 0.08 ran again later, on 8 cores, with 25 million events: a slowdown of 3.0 (p99 32 → 97 ms), and ready after 8.7 s. In the same run a node with 1 million
+events took 6.2 s, so most of the miss is not the log's length, but a cold JVM on cores that the others fill.
+
+A second run, with a profiler, took 9.1 s. About 2 s passed before the profiler began. For the next 3 s the main thread's samples were mostly in listing and parsing the names of 84,000
+segments, checking the last one, and loading their digests. Becoming ready after joining took 1 s there, and 3.6 s in the first run. Nothing was changed: no one part is large enough to reach 5 s.
+The leader's recording was lost when it was killed, so the slowdown is still not explained. The leader used 260 µs an append, and a follower 150.
+
 ## Wrong on the way
 
 The scrubber first took a file's size through `Path.toFile`, which the fault run's file system does not have. Every node stopped, and the fault run found it before it was merged.
