@@ -1,0 +1,12 @@
+package io.kestrel.log.compress;
+
+import java.io.IOException;
+
+/** Part of a {@link CompressedFile} is missing, or is not what was written. */
+public final class DamagedBlockException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DamagedBlockException(String part) {
+        super(part + " of a compressed file is damaged");
+    }
+}
