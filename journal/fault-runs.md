@@ -50,6 +50,7 @@ Each round had 8 cores to itself.
 | `66fc8a7e` | 22437858 | `--replicas 2 --rate 2000` | 217,069 | Passed |
 | `66fc8a7e` | 358402730 | `--rate 5000` | 984,527 | Passed |
 | `66fc8a7e` | 965919537 | `--secure --rate 10000` | 2,356,915 | **`HEALS_BY_ITSELF`**, and in consequence `LOGS_ARE_IDENTICAL` and `EVERY_CALL_SETTLES` |
+| `ebafbbfd` | 607927577 | | 193,448 | Passed |
 | `ebafbbfd` | 977253816 | `--replicas 2` | 167,980 | Passed |
 | `ebafbbfd` | 348408990 | `--secure --rate 2000` | 233,783 | Passed |
 | `ebafbbfd` | 290665145 | `--nodes 5 --rate 5000` | 991,707 | **`ANSWERED_IN_TIME`** |
