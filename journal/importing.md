@@ -68,6 +68,8 @@ a key for each append of 1.7 events. They ran on 8 cores of a busy virtual machi
 | Its last 1,000 lines again | 1.2 | | |
 | `--check` | 11.3 | | 14 + 4 |
 
+26 million events of 100 bytes (`26000000 12 v7`) took 27.4 s in one run, at 1,060,000 a second while importing, and 112 + 58 s of processor time.
+
 The system time varied tenfold, also between runs of one source, and its cause was not found. So the two slow rows may say more about the machine than about keys or gzip.
 One voter was ready on the result 2.3 s after `kestrel up` was typed, its founding included. The parallel collector paused for 1.2 to 2.5 s of a run, and G1 for 0.4.
 
