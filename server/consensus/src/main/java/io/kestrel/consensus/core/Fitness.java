@@ -33,10 +33,16 @@ final class Fitness {
     /** Null if there is none. */
     @Nullable
     String impairment() {
+        if (presentImpairment() instanceof String present) return present;
+        return env.now() < penaltyEndNanos ? "appends made no progress while it led" : null;
+    }
+
+    /** What is known to be wrong now, whatever happened when it last led. Null if nothing is. */
+    @Nullable
+    String presentImpairment() {
         if (env.node().diskHealth() != Health.FIT) return "its disk is full, stalled or damaged";
         if (!env.node().canServeAppends()) return "it is not ready for appends";
-        if (env.raft().entriesBehind() > FAR_BEHIND_ENTRIES) return "it is far behind in applying its log";
-        return env.now() < penaltyEndNanos ? "appends made no progress while it led" : null;
+        return env.raft().entriesBehind() > FAR_BEHIND_ENTRIES ? "it is far behind in applying its log" : null;
     }
 
     /**

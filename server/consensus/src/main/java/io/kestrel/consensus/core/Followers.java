@@ -95,6 +95,15 @@ final class Followers {
                         voter -> voter.equals(env.id()) ? env.rejoin().standing() : worth(voter, recent(voter)));
     }
 
+    /** Whether some voter's process began after this time. */
+    boolean hasAnyStartedSince(long nanos) {
+        Voters voters = env.raft().voters();
+        return heard.entrySet().stream()
+                .filter(peer -> voters.contains(peer.getKey()))
+                .map(Map.Entry::getValue)
+                .anyMatch(last -> last.atNanos - last.response.uptimeNanos() > nanos);
+    }
+
     /** Whether the peer is confirmed and fit, and its last response passes {@code test}. */
     boolean isFit(String peer, Predicate<HeartbeatResponse> test) {
         return recent(peer) instanceof HeartbeatResponse response

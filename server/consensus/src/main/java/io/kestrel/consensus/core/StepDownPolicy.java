@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * Decides when a leader that still has its quorum should let another lead. It goes by known causes, which are quick to see,
  * and by the result, which covers the causes that nobody has thought of. With nobody fitter, the leader stays: it can still
  * answer reads.
+ *
+ * <p>A node is elected while unfit only if no fitter one could win. To give way again on the same grounds would bring the
+ * same election, for ever. So until it has been fit in this term, it needs evidence that another can really take over.
  */
 final class StepDownPolicy {
     /** A leader that was serving is given this long to get over a hiccup. */
@@ -26,6 +29,8 @@ final class StepDownPolicy {
     private final StallTimer applying = new StallTimer();
     private final StallTimer sequencing = new StallTimer();
     private final StallTimer outdone = new StallTimer();
+    private final long firstIndex;
+    private final long electedNanos;
     private boolean hasServed;
 
     StepDownPolicy(Environment env, Fitness fitness, Followers followers, SlowLeaderDetector slowness) {
@@ -33,6 +38,8 @@ final class StepDownPolicy {
         this.fitness = fitness;
         this.followers = followers;
         this.slowness = slowness;
+        firstIndex = env.raft().lastIndex();
+        electedNanos = env.now();
     }
 
     /** Ask at every tick. Null to go on leading. */
@@ -67,7 +74,7 @@ final class StepDownPolicy {
         if (!othersCanElect
                 && env.isMajority(
                         env.raft().voters(), voter -> voter.equals(env.id()) || followers.isFit(voter, _ -> true)))
-            successor = followers.bestSuccessor(_ -> true);
+            successor = successorThatHolds(env.raft().lastIndex());
         if (successor == null) return null;
         fitness.onStalledAsLeader();
         // A handover must first bring the successor level, and sending entries may be just what this node cannot do.
@@ -75,17 +82,28 @@ final class StepDownPolicy {
                 othersCanElect && env.raft().commitIndex() < env.raft().lastIndex();
         return new StepDown(
                 resigns ? null : successor,
-                env.electionTimeoutNanos(),
+                handOverLimitNanos(),
                 "appends wait and none commits, though a majority is healthy. Check its disk, and its network for large packets");
     }
 
     private @Nullable StepDown forBeingUnfit() {
-        String impairment = fitness.impairment();
-        hasServed |= impairment == null && env.rejoin().standing() == Standing.CONFIRMED;
-        String successor = impairment == null ? null : followers.bestSuccessor(_ -> true);
+        hasServed |= fitness.impairment() == null && env.rejoin().standing() == Standing.CONFIRMED;
+        String impairment = hasServed ? fitness.impairment() : fitness.presentImpairment();
+        String successor = impairment == null ? null : successorThatHolds(firstIndex);
         // After a cold start all voters become ready at about the same time, and the first is no better than the rest.
         long graceNanos = hasServed ? GRACE_NANOS : env.electionTimeoutNanos();
         if (outdone.stalledNanos(successor != null, 0, env.now()) < graceNanos || impairment == null) return null;
-        return new StepDown(successor, env.electionTimeoutNanos(), impairment);
+        return new StepDown(successor, handOverLimitNanos(), impairment);
+    }
+
+    /** Where the last election had no fitter winner, resigning too soon takes the votes from a slow successor. */
+    private long handOverLimitNanos() {
+        return (hasServed ? 1 : 2) * env.electionTimeoutNanos();
+    }
+
+    /** Any fit voter is worth one try if this leader has been fit, or if the next election would have a new voter. */
+    private @Nullable String successorThatHolds(long index) {
+        boolean worthATry = hasServed || followers.hasAnyStartedSince(electedNanos);
+        return followers.bestSuccessor(response -> worthATry || response.durableIndex() >= index);
     }
 }

@@ -136,6 +136,48 @@ class FitnessScenariosTest {
         assertThat(cluster.countNotes("hands leadership")).isOne();
     }
 
+    /** As when all are short of cores: the only voter that calls itself fit lags too much to take over. */
+    @Test
+    void aLeaderThatGaveWayInVainStaysWhileItCommits() {
+        leaveOnlyALaggardFit();
+        leader.sequencerStuck = true;
+        cluster.await("it to resign", 2000, () -> !leader.leads());
+        leader.sequencerStuck = false;
+        cluster.awaitLeader(leader);
+
+        assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(100);
+        assertThat(cluster.countNotes("gives up")).isOne();
+    }
+
+    @Test
+    void aLeaderThatWasElectedUnfitKeepsItsTermUntilItsSuccessorHasCaughtUp() {
+        leaveOnlyALaggardFit();
+        leader.cannotServe = true;
+        cluster.awaitLeader(other);
+
+        assertThat(cluster.countNotes("gives up")).as(cluster::describe).isOne();
+    }
+
+    private void leaveOnlyALaggardFit() {
+        one.cannotServe = true;
+        other.extraDelayNanos = 450 * Scheduler.MILLISECOND;
+        cluster.runFor(20_000);
+        assertThat(other.health()).isEqualTo(Health.FIT);
+    }
+
+    @Test
+    void givingWayInVainIsRepeatedEverMoreRarelyButAtOnceWhenItCanHelp() {
+        one.kill();
+        leader.dropsLargePackets = true;
+        cluster.runFor(60_000);
+        assertThat(cluster.countNotes("gives up")).isEqualTo(4);
+
+        // Its log is the longest and still cannot be sent, but now the others need it no more.
+        one.start();
+        assertThat(cluster.await("a successor", 10_000, () -> one.leads() || other.leads()))
+                .isLessThan(2000);
+    }
+
     @Test
     void aSuccessorThatHasJustDiedIsPassedOver() {
         other.kill();
