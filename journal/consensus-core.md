@@ -27,10 +27,27 @@ the longest pause fell from 29 s (at 12 million) to 0.1 s.
 - It resigns, and tells its followers so, when its log has not reached them. A handover would need the very sends that fail.
 - The cause may be no node's fault, such as one huge entry on slow links. So a leader that gave way counts as unfit for a time that doubles,
   and the voters run out of successors.
+- That was not enough. See [giving way in vain](#giving-way-in-vain).
 - Not covered: appends that hang before they reach the sequencer, while the node is ready and its log's writes return.
 
 A leader hands over before it is removed. That alone leaves the wedge, since a voter that is being removed can win an election during the change.
 So such a node may also stand, as in the Raft thesis, which JRaft does not allow by itself.
+
+### Giving way in vain
+
+A fault run on starved cores (`torture --secure --rate 10000 --seed 965919537`, 8 cores, load average 46) went through 29 terms in 42 s, and each aborted a change of members.
+After a power cut the cold nodes at times committed nothing for 0.9 s, so n3 and then n1 gave way, as designed. Three faults turned that into a storm.
+
+- The heir, n2, called itself fit, which allows a lag of 1,024 entries. It never took over in the 0.6 s allowed, and never won an election. So it never led,
+  never earned a penalty, and the voters did not run out of successors.
+- The penalty was itself a reason to give way. A leader that was elected again gave way 0.6 s later, whether it committed or not, so doubling the penalty lengthened the storm.
+- A leader resigned 0.6 s into a handover and stood again. In the simulation that takes the votes from a slow heir that has already stood, and the run skipped terms 28, 30 and 32, which fits.
+
+**The rule.** A node that is elected while unfit knows that no fitter one could win. Until it has been fit in that term, its penalty is no reason to give way, it hands over only to a voter
+that has caught up, and it allows two timeouts for that. It still gives way to a stall at once if the others could elect without it, or if a voter has started since its election.
+A fit leader's first try is unchanged. In the simulation, a leader that cannot send beside a dead voter gives up 4 times in a minute, where it gave up 44 times.
+
+**Not chosen.** Doubling the patience for a stall, or staying for the whole penalty, would keep a leader that is really broken for minutes after a healthy majority has formed without it.
 
 ## The simulation
 
