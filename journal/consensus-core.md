@@ -47,6 +47,9 @@ After a power cut the cold nodes at times committed nothing for 0.9 s, so n3 and
 that has caught up, and it allows two timeouts for that. It still gives way to a stall at once if the others could elect without it, or if a voter has started since its election.
 A fit leader's first try is unchanged. In the simulation, a leader that cannot send beside a dead voter gives up 4 times in a minute, where it gave up 44 times.
 
+**Still late.** A wider run of `HealthyMajorityTest` (seeds 1000 to 1059) found one pause over two seconds, with seed 1041: the leader of five drops large packets, the first candidate's disk is stalled,
+and the old leader wins again. The pause is 2,048 ms, and was 2,325 ms before this rule.
+
 **Not chosen.** Doubling the patience for a stall, or staying for the whole penalty, would keep a leader that is really broken for minutes after a healthy majority has formed without it.
 
 ## The simulation
