@@ -47,6 +47,10 @@ After a power cut the cold nodes at times committed nothing for 0.9 s, so n3 and
 that has caught up, and it allows two timeouts for that. It still gives way to a stall at once if the others could elect without it, or if a voter has started since its election.
 A fit leader's first try is unchanged. In the simulation, a leader that cannot send beside a dead voter gives up 4 times in a minute, where it gave up 44 times.
 
+**The seed again,** once, on `66fc8a7e` with this rule, since later builds draw other faults from it. No leader gave way for its penalty alone. But there were still 15 terms with a leader in 51 s (terms 5 to 24),
+nearly all ended by a real stall, and the replacement again missed its time. Five times in 5 s, n3 resigned because the others said that they could elect one of their own, and four times it won again.
+The simulation does not reproduce that yet. Doubling the patience after each such resignation is the next thing to try. Why starved nodes commit nothing for 0.9 s was not measured.
+
 **Still late.** A wider run of `HealthyMajorityTest` (seeds 1000 to 1059) found one pause over two seconds, with seed 1041: the leader of five drops large packets, the first candidate's disk is stalled,
 and the old leader wins again. The pause is 2,048 ms, and was 2,325 ms before this rule.
 
