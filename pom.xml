@@ -13,6 +13,7 @@
   <modules>
     <module>api/model</module>
     <module>lab/disks</module>
+    <module>lab/postgres</module>
     <module>api/protocol</module>
     <module>server/sequencer</module>
     <module>server/log</module>
@@ -22,6 +23,7 @@
     <module>server/gateway</module>
     <module>clients/java</module>
     <module>server/cli</module>
+    <module>integrations/views</module>
     <module>examples/tickets</module>
     <module>lab/harness</module>
     <module>lab/cli</module>
@@ -60,6 +62,11 @@
       </dependency>
       <dependency>
         <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-postgres</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
         <artifactId>kestrel-log</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -91,6 +98,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-views</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -198,6 +210,21 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>com.h2database</groupId>
+        <artifactId>h2</artifactId>
+        <version>2.4.240</version>
+      </dependency>
+      <dependency>
+        <groupId>com.zaxxer</groupId>
+        <artifactId>HikariCP</artifactId>
+        <version>7.0.2</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

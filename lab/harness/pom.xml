@@ -31,10 +31,16 @@
     </dependency>
     <dependency>
       <!-- Only for `bench spread`, which can measure PostgreSQL beside Kestrel. -->
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <version>42.7.15</version>
-      <scope>runtime</scope>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-views</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-postgres</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.zaxxer</groupId>
+      <artifactId>HikariCP</artifactId>
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>

@@ -48,8 +48,10 @@ class LayeringTest {
             "gateway",
             "client",
             "cli",
+            "views",
             "tickets",
             "disks",
+            "postgres",
             "lab");
     private static final JavaClasses KESTREL = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -1,28 +1,27 @@
 package io.kestrel.lab.bench.peers;
 
+import static io.kestrel.postgres.PostgresPrograms.AS_ROOT;
+import static io.kestrel.postgres.PostgresPrograms.OWNER;
+import static io.kestrel.postgres.PostgresPrograms.asOwner;
+
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.spread.Peer;
 import io.kestrel.lab.bench.spread.Shop;
+import io.kestrel.postgres.PostgresPrograms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** A PostgreSQL primary and two standbys. A commit waits for either standby, which is a majority as in Kestrel. */
 public final class Postgres implements Peer {
-    private static final Path DEBIAN_VERSIONS = Path.of("/usr/lib/postgresql");
-    private static final String OWNER = "postgres";
-    private static final boolean AS_ROOT = "root".equals(System.getProperty("user.name"));
     private static final String SETTINGS = """
             listen_addresses = '127.0.0.1'
             unix_socket_directories = ''
@@ -56,21 +55,21 @@ public final class Postgres implements Peer {
 
     @Override
     public Optional<String> missing() {
-        return programs().isPresent() ? Optional.empty() : Optional.of("Try 'apt install postgresql'.");
+        return PostgresPrograms.find().isPresent() ? Optional.empty() : Optional.of("Try 'apt install postgresql'.");
     }
 
     @Override
     public Shop open(Path folder, Meter meter) {
         return PeerShop.open(folder, meter, servers -> {
             try {
-                return start(servers, programs().orElseThrow());
+                return start(servers, PostgresPrograms.find().orElseThrow());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
     }
 
-    private static PostgresStore start(Servers servers, Path programs) throws IOException {
+    private static PostgresStore start(Servers servers, PostgresPrograms programs) throws IOException {
         Path home = home(servers);
         Path first = home.resolve("pg0");
         servers.runToEnd(
@@ -96,7 +95,7 @@ public final class Postgres implements Peer {
         return store;
     }
 
-    private static Child serve(Servers servers, Path programs, Path data, int port) {
+    private static Child serve(Servers servers, PostgresPrograms programs, Path data, int port) {
         Child server = servers.start(
                 data.getFileName().toString(), asOwner(programs.resolve("postgres"), "-D", data, "-p", port));
         // A server that is simply killed leaves its shared memory behind.
@@ -121,30 +120,10 @@ public final class Postgres implements Peer {
             }
             home = elsewhere;
         }
-        return Files.setOwner(
-                home, home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(OWNER));
+        return PostgresPrograms.giveToOwner(home);
     }
 
     private static void configure(Path data, String lines) throws IOException {
         Files.writeString(data.resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
-    }
-
-    private static ProcessBuilder asOwner(Object... words) {
-        List<String> command = new ArrayList<>();
-        if (AS_ROOT) command.addAll(List.of("setpriv", "--reuid=" + OWNER, "--regid=" + OWNER, "--clear-groups"));
-        for (Object word : words) command.add(word.toString());
-        return new ProcessBuilder(command);
-    }
-
-    private static Optional<Path> programs() {
-        return Servers.onPath("initdb").map(Path::getParent).or(() -> {
-            try (Stream<Path> versions = Files.list(DEBIAN_VERSIONS)) {
-                return versions.map(version -> version.resolve("bin"))
-                        .filter(bin -> Files.isExecutable(bin.resolve("initdb")))
-                        .max(Comparator.naturalOrder());
-            } catch (IOException notInstalled) {
-                return Optional.empty();
-            }
-        });
     }
 }

@@ -1,0 +1,107 @@
+package io.kestrel.views;
+
+import io.kestrel.model.Position;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row for each partition of a version: how far it has come, in which history, and who owns it.
+ *
+ * <p>This row is the whole of the safety argument. A transaction that applies events locks it first, checks that it is as
+ * expected, and moves it last. So two instances that both believe they own a partition cannot both apply an event, whatever
+ * their leases and clocks say.
+ */
+record Checkpoints(String view, int version) {
+    private static final String SELECT = """
+            SELECT partition_number, log_position, history_id, owner_id, failure FROM kestrel_view_checkpoints
+            WHERE view_name = ? AND view_version = ?""";
+    private static final String ONE = " WHERE view_name = ? AND view_version = ? AND partition_number = ?";
+
+    /** @param history null until the partition is first claimed */
+    record Row(
+            int partition,
+            Position position,
+            @Nullable UUID history,
+            @Nullable String owner,
+            @Nullable String failure) {
+        boolean isOfAnotherHistoryThan(UUID current) {
+            return history != null && !history.equals(current);
+        }
+    }
+
+    static Checkpoints of(View view) {
+        return new Checkpoints(view.name(), view.version());
+    }
+
+    static Position lowest(List<Row> rows) {
+        return rows.stream().map(Row::position).min(Position::compareTo).orElse(Position.START);
+    }
+
+    void create(Sql sql, int partitions) throws SQLException {
+        for (int partition = 0; partition < partitions; partition++) {
+            sql.update("""
+                    INSERT INTO kestrel_view_checkpoints (view_name, view_version, partition_number, log_position, retired)
+                    VALUES (?, ?, ?, 0, FALSE)""", view, version, partition);
+        }
+    }
+
+    List<Row> all(Sql sql) throws SQLException {
+        return sql.query(SELECT + " ORDER BY partition_number", Checkpoints::row, view, version);
+    }
+
+    /** Nothing of this version is applied until the caller's transaction ends. */
+    List<Row> lockAll(Sql sql) throws SQLException {
+        return sql.query(SELECT + " ORDER BY partition_number FOR UPDATE", Checkpoints::row, view, version);
+    }
+
+    /** Empty once the version is retired. */
+    Optional<Row> lock(Sql sql, int partition) throws SQLException {
+        String text = SELECT + " AND partition_number = ? AND NOT retired FOR UPDATE";
+        return sql.query(text, Checkpoints::row, view, version, partition).stream()
+                .findFirst();
+    }
+
+    /** Fences off the previous owner. Empty if the version is retired, or its positions belong to another history. */
+    Optional<Row> claim(Sql sql, int partition, String owner, UUID history) throws SQLException {
+        Optional<Row> row = lock(sql, partition).filter(found -> !found.isOfAnotherHistoryThan(history));
+        if (row.isPresent()) {
+            String text = "UPDATE kestrel_view_checkpoints SET owner_id = ?, history_id = ?" + ONE;
+            sql.update(text, owner, history.toString(), view, version, partition);
+        }
+        return row;
+    }
+
+    /**
+     * The last statement before the commit. It also fails if the handler has swallowed an error that doomed the transaction,
+     * which PostgreSQL would otherwise roll back without a word.
+     */
+    void advance(Sql sql, int partition, Position to, UUID history) throws SQLException {
+        String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, history_id = ?, failure = NULL" + ONE;
+        sql.update(text, to.value(), history.toString(), view, version, partition);
+    }
+
+    void recordFailure(Sql sql, int partition, String owner, String failure) throws SQLException {
+        String text = "UPDATE kestrel_view_checkpoints SET failure = ?" + ONE + " AND owner_id = ?";
+        sql.update(text, Sql.storable(failure), view, version, partition, owner);
+    }
+
+    void retire(Sql sql) throws SQLException {
+        sql.update("""
+                UPDATE kestrel_view_checkpoints SET retired = TRUE, owner_id = NULL
+                WHERE view_name = ? AND view_version = ?""", view, version);
+    }
+
+    private static Row row(ResultSet row) throws SQLException {
+        String history = row.getString(3);
+        return new Row(
+                row.getInt(1),
+                Position.of(row.getLong(2)),
+                history == null ? null : UUID.fromString(history),
+                row.getString(4),
+                row.getString(5));
+    }
+}

@@ -1,0 +1,126 @@
+package io.kestrel.views;
+
+import io.kestrel.client.KestrelClient;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this instance's lease, and runs a worker for each partition that falls to it. Every instance works out the same
+ * assignment from the same leases, so there is no leader. While they disagree, the checkpoints let only one of them write.
+ */
+final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    private final View view;
+    private final KestrelClient client;
+    private final Database database;
+    private final Leases leases;
+    private final Runnable onCommit;
+    private final Map<Integer, PartitionWorker> workers = new ConcurrentHashMap<>();
+    private volatile @Nullable String trouble;
+    private volatile boolean ownsFirstPartition;
+    private boolean closed;
+
+    Coordinator(View view, KestrelClient client, Database database, Leases leases, Runnable onCommit) {
+        this.view = view;
+        this.client = client;
+        this.database = database;
+        this.leases = leases;
+        this.onCommit = onCommit;
+    }
+
+    /** Starting from the name's hash spreads views of one partition over the instances. */
+    static String assignee(String view, int partition, List<String> peers) {
+        return peers.get(Math.floorMod((long) view.hashCode() + partition, peers.size()));
+    }
+
+    /** Renews the lease, and starts and stops workers to match those who hold one. */
+    void renew(UUID history) {
+        String found = null;
+        try {
+            List<Leases.Holder> live = database.autoCommitted(sql -> {
+                leases.renew(sql);
+                return leases.live(sql);
+            });
+            found = assign(leases.peers(live), history);
+            database.autoCommitted(sql -> endTransactionsOfTheSilent(sql, live));
+        } catch (Exception e) {
+            found = Failures.describe(e);
+            if (!found.equals(trouble)) LOG.warn("{} cannot renew its lease or take over: {}", view, found);
+        }
+        trouble = found;
+    }
+
+    /** Work that one instance should do for all falls to this one. */
+    boolean ownsFirstPartition() {
+        return ownsFirstPartition;
+    }
+
+    Optional<String> trouble() {
+        return Optional.ofNullable(trouble);
+    }
+
+    synchronized void stopWorkers() {
+        ownsFirstPartition = false;
+        trouble = null;
+        workers.values().forEach(PartitionWorker::stop);
+    }
+
+    /** Giving up the lease lets the others take over at once. */
+    void close(long deadlineNanos) throws InterruptedException {
+        synchronized (this) {
+            closed = true;
+            stopWorkers();
+        }
+        for (PartitionWorker worker : workers.values()) worker.awaitEnd(deadlineNanos);
+        try {
+            database.autoCommitted(sql -> {
+                leases.release(sql);
+                return true;
+            });
+        } catch (Exception e) {
+            LOG.warn("{} could not give up its lease, which will run out instead: {}", view, Failures.describe(e));
+        }
+    }
+
+    /** Returns the trouble of one of the workers, if any has some. */
+    private synchronized @Nullable String assign(List<String> peers, UUID history) {
+        if (closed) return null;
+        String found = null;
+        for (int partition = 0; partition < view.partitioning().count(); partition++) {
+            boolean mine =
+                    !peers.isEmpty() && assignee(view.name(), partition, peers).equals(leases.instance());
+            if (partition == 0) ownsFirstPartition = mine;
+            PartitionWorker worker = workers.get(partition);
+            if (worker != null && mine && found == null) found = worker.trouble();
+            if (worker != null && !mine) worker.stop();
+            // A new worker waits for the old one's end, so that a slow handler cannot make threads pile up.
+            if (worker != null && !worker.hasEnded()) continue;
+            workers.remove(partition);
+            if (mine) start(partition, history);
+        }
+        return found;
+    }
+
+    private void start(int partition, UUID history) {
+        PartitionWriter writer = new PartitionWriter(view, database, leases.instance(), partition, history);
+        PartitionWorker worker = new PartitionWorker(view, client, writer, partition, onCommit);
+        workers.put(partition, worker);
+        worker.start();
+    }
+
+    private int endTransactionsOfTheSilent(Sql sql, List<Leases.Holder> live) throws SQLException {
+        var instances = live.stream().map(Leases.Holder::instance).collect(Collectors.toSet());
+        int ended = database.dialect().endTransactionsExcept(sql, view.name(), instances);
+        if (ended > 0) LOG.warn("{} has ended {} transactions of instances whose leases ran out", view, ended);
+        return ended;
+    }
+}

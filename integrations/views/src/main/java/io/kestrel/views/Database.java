@@ -1,0 +1,104 @@
+package io.kestrel.views;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLRecoverableException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.sql.DataSource;
+
+/** The user's database, as one instance of one view uses it. A connection is borrowed for each piece of work. */
+final class Database {
+    /** An embedded database has one process, so this serves where the dialect has no lock of its own. */
+    private static final Lock LOCAL_SCHEMA_LOCK = new ReentrantLock();
+
+    private static final int VALIDATION_SECONDS = 5;
+
+    @FunctionalInterface
+    interface Work<T> {
+        T run(Sql sql) throws Exception;
+    }
+
+    private final DataSource source;
+    private final Dialect dialect;
+    private final String view;
+    private final String instance;
+
+    Database(DataSource source, String view, String instance) throws SQLException {
+        this.source = source;
+        this.view = view;
+        this.instance = instance;
+        try (Connection connection = source.getConnection()) {
+            dialect = Dialect.of(connection.getMetaData().getDatabaseProductName());
+        }
+    }
+
+    Dialect dialect() {
+        return dialect;
+    }
+
+    /** Each statement commits by itself, so a process that freezes here holds no lock. */
+    <T> T autoCommitted(Work<T> work) throws Exception {
+        return borrowing(true, work);
+    }
+
+    /** If this throws, the transaction may still have committed. */
+    <T> T transaction(Work<T> work) throws Exception {
+        return borrowing(false, sql -> {
+            dialect.label(sql, view, instance);
+            T result = work.run(sql);
+            sql.connection().commit();
+            return result;
+        });
+    }
+
+    /** A transaction that creates, switches or drops tables. One runs at a time, over all views and instances. */
+    <T> T schemaChange(Work<T> work) throws Exception {
+        boolean local = !dialect.hasSchemaLock();
+        if (local) LOCAL_SCHEMA_LOCK.lock();
+        try {
+            return transaction(sql -> {
+                dialect.lockSchema(sql);
+                return work.run(sql);
+            });
+        } finally {
+            if (local) LOCAL_SCHEMA_LOCK.unlock();
+        }
+    }
+
+    private <T> T borrowing(boolean autoCommit, Work<T> work) throws Exception {
+        try (Connection connection = connect()) {
+            boolean before = autoCommit;
+            T result;
+            try {
+                before = connection.getAutoCommit();
+                connection.setAutoCommit(autoCommit);
+                result = work.run(new Sql(connection));
+            } catch (Exception | Error failure) {
+                if (recover(connection, before)) throw failure;
+                throw new SQLRecoverableException("the connection to the database was lost", "08006", failure);
+            }
+            connection.setAutoCommit(before);
+            return result;
+        }
+    }
+
+    private Connection connect() throws SQLException {
+        try {
+            return source.getConnection();
+        } catch (SQLException | RuntimeException e) {
+            throw new SQLRecoverableException("the database gives no connection", "08001", e);
+        }
+    }
+
+    /** Returns whether the connection still works. Turning auto-commit back on would commit, so the rollback comes first. */
+    private static boolean recover(Connection connection, boolean autoCommit) {
+        try {
+            if (!connection.getAutoCommit()) connection.rollback();
+            connection.setAutoCommit(autoCommit);
+            return connection.isValid(VALIDATION_SECONDS);
+        } catch (SQLException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.kestrel.views;
+
+import java.sql.SQLException;
+import java.util.Set;
+
+/** The little that standard SQL cannot do. Exactly-once updates need none of it. */
+interface Dialect {
+    Dialect STANDARD = new Dialect() {};
+
+    static Dialect of(String product) {
+        return product.equals("PostgreSQL") ? new PostgresDialect() : STANDARD;
+    }
+
+    /** Marks the current transaction as this instance's, for {@link #endTransactionsExcept}. */
+    default void label(Sql sql, String view, String instance) throws SQLException {}
+
+    /** A frozen instance keeps its row locks, and would hold up its successor until it woke. Returns how many were ended. */
+    default int endTransactionsExcept(Sql sql, String view, Set<String> liveInstances) throws SQLException {
+        return 0;
+    }
+
+    default boolean hasSchemaLock() {
+        return false;
+    }
+
+    /** Until the current transaction ends. */
+    default void lockSchema(Sql sql) throws SQLException {}
+
+    /** Makes later statements of this transaction fail rather than wait long for a lock. */
+    default void limitLockWaits(Sql sql) throws SQLException {}
+
+    default void replaceSqlView(Sql sql, String name, String table) throws SQLException {
+        sql.execute("CREATE OR REPLACE VIEW " + name + " AS SELECT * FROM " + table);
+    }
+}

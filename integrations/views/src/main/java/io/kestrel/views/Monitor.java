@@ -1,0 +1,139 @@
+package io.kestrel.views;
+
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.views.Versions.Stage;
+import io.kestrel.views.ViewStatus.State;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Looks at the database and the log now and then, and keeps what it saw, so that asking for the status costs nothing. */
+final class Monitor {
+    /** What the database says of this version. */
+    private record Stored(Stage stage, List<Checkpoints.Row> checkpoints, int instances, long parked) {}
+
+    /** @param firstDueMillis when the first event after the view's position was committed, if there is one */
+    private record Log(Position head, @Nullable Long firstDueMillis, long heardNanos) {}
+
+    private final View view;
+    private final KestrelClient client;
+    private final Database database;
+    private final Leases leases;
+    private volatile Stored stored;
+    private volatile @Nullable Log log;
+    private volatile @Nullable String trouble;
+    private volatile boolean clusterHasAnotherHistory;
+
+    Monitor(View view, KestrelClient client, Database database, Leases leases) throws Exception {
+        this.view = view;
+        this.client = client.withTimeout(view.lease());
+        this.database = database;
+        this.leases = leases;
+        this.stored = database.autoCommitted(this::load);
+    }
+
+    void refresh() {
+        String found = null;
+        try {
+            stored = database.autoCommitted(this::load);
+        } catch (Exception e) {
+            found = "The database cannot be read: " + Failures.describe(e);
+        }
+        try {
+            Selection next = Selection.events(Query.ALL).after(position()).limit(1);
+            ReadResult result = client.read(Read.of(next));
+            List<StoredEvent> due = result.first().events();
+            log = new Log(result.head(), due.isEmpty() ? null : due.get(0).timestampMillis(), System.nanoTime());
+            clusterHasAnotherHistory = false;
+        } catch (RuntimeException e) {
+            clusterHasAnotherHistory =
+                    e instanceof InvalidRequestException bad && bad.answer().kind() == Invalid.Kind.OTHER_HISTORY;
+            found = "Kestrel cannot be read: " + Failures.describe(e);
+        }
+        trouble = found;
+    }
+
+    Stage stage() {
+        return stored.stage();
+    }
+
+    /** False for an instance that is cut off from the cluster, which should leave the work to others. */
+    boolean hearsTheCluster() {
+        Log last = log;
+        return last != null
+                && System.nanoTime() - last.heardNanos() < view.lease().toNanos();
+    }
+
+    boolean hasAnotherHistory() {
+        Optional<UUID> history = client.history();
+        return clusterHasAnotherHistory
+                || (history.isPresent()
+                        && stored.checkpoints().stream().anyMatch(row -> row.isOfAnotherHistoryThan(history.get())));
+    }
+
+    /** @param otherTrouble what the rest of this instance has to complain of */
+    ViewStatus status(Optional<String> otherTrouble) {
+        Stored now = stored;
+        Log last = log;
+        Optional<String> stop = now.stage() == Stage.RETIRED ? Optional.empty() : whyStopped(now);
+        State state = switch (now.stage()) {
+            case BUILDING, SWITCHING -> State.BUILDING;
+            case LIVE -> State.LIVE;
+            case RETIRED -> State.RETIRED;
+        };
+        Position position = Checkpoints.lowest(now.checkpoints());
+        Long dueMillis = last == null ? null : last.firstDueMillis();
+        return new ViewStatus(
+                view.name(),
+                view.version(),
+                stop.isPresent() ? State.STOPPED : state,
+                position,
+                last == null ? position : last.head(),
+                Duration.ofMillis(dueMillis == null ? 0 : Math.max(0, System.currentTimeMillis() - dueMillis)),
+                now.instances(),
+                now.parked(),
+                now.checkpoints().stream()
+                        .map(row ->
+                                new ViewStatus.Partition(row.partition(), row.position(), row.owner(), row.failure()))
+                        .toList(),
+                stop.or(() -> Optional.ofNullable(trouble))
+                        .or(() -> otherTrouble)
+                        .orElse(null));
+    }
+
+    private Optional<String> whyStopped(Stored now) {
+        if (hasAnotherHistory()) {
+            return Optional.of(
+                    "The cluster has begun a new history, as after a restore, so the view may hold events that"
+                            + " no longer exist. Raise its version and restart the application, which rebuilds it.");
+        }
+        return now.checkpoints().stream()
+                .map(Checkpoints.Row::failure)
+                .filter(Objects::nonNull)
+                .findFirst();
+    }
+
+    private Position position() {
+        return Checkpoints.lowest(stored.checkpoints());
+    }
+
+    private Stored load(Sql sql) throws SQLException {
+        return new Stored(
+                new Versions(view, database.dialect()).stage(sql),
+                Checkpoints.of(view).all(sql),
+                leases.peers(leases.live(sql)).size(),
+                new Parking(view).count(sql));
+    }
+}

@@ -1,0 +1,187 @@
+package io.kestrel.views;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Subscription;
+import io.kestrel.model.Delivery;
+import io.kestrel.model.Position;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.views.Failures.Blame;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A thread that claims one partition and applies its events, until it is stopped or finds the checkpoint changed. It is never
+ * interrupted, since that would close an embedded database's file.
+ */
+final class PartitionWorker {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionWorker.class);
+
+    /** However long an event's retries have become, the end of an outage is noticed this soon. */
+    private static final Duration LONGEST_OUTAGE_PAUSE = Duration.ofSeconds(1);
+
+    private final View view;
+    private final KestrelClient client;
+    private final PartitionWriter writer;
+    private final int partition;
+    private final Runnable onCommit;
+    private final Thread thread;
+    private final CountDownLatch stopped = new CountDownLatch(1);
+    private volatile @Nullable Subscription subscription;
+    private volatile @Nullable String trouble;
+
+    private Position position = Position.START;
+    private int batchSize;
+    private int eventFailures;
+    private int databaseFailures;
+
+    PartitionWorker(View view, KestrelClient client, PartitionWriter writer, int partition, Runnable onCommit) {
+        this.view = view;
+        this.client = client;
+        this.writer = writer;
+        this.partition = partition;
+        this.onCommit = onCommit;
+        this.batchSize = view.batchSize();
+        this.thread = new Thread(this::run, "kestrel-view-" + view.name() + "-" + partition);
+        thread.setDaemon(true);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** A transaction that is under way still ends as it would have. */
+    void stop() {
+        stopped.countDown();
+        Subscription current = subscription;
+        if (current != null) current.close();
+    }
+
+    boolean hasEnded() {
+        return !thread.isAlive();
+    }
+
+    void awaitEnd(long deadlineNanos) throws InterruptedException {
+        NANOSECONDS.timedJoin(thread, deadlineNanos - System.nanoTime());
+    }
+
+    /** What keeps this worker from the database or the log, if anything does. */
+    @Nullable
+    String trouble() {
+        return trouble;
+    }
+
+    private void run() {
+        try {
+            Optional<Position> claimed = writer.claim();
+            if (claimed.isEmpty()) return;
+            position = claimed.get();
+            LOG.info("{} takes partition {} after position {}", view, partition, position);
+            follow();
+        } catch (Exception e) {
+            if (isStopped()) return;
+            trouble = Failures.describe(e);
+            LOG.warn("{} will start partition {} again: {}", view, partition, trouble);
+        }
+    }
+
+    private void follow() throws InterruptedException {
+        try (Subscription events = client.subscribe(view.query(), position)) {
+            subscription = events;
+            while (!isStopped()) {
+                Delivery delivery = events.next();
+                if (!applyAll(ownEvents(delivery), delivery.through())) return;
+            }
+        }
+    }
+
+    private List<StoredEvent> ownEvents(Delivery delivery) {
+        List<StoredEvent> own = new ArrayList<>();
+        for (StoredEvent event : delivery.events()) {
+            if (view.partitioning().partitionOf(event.event()) == partition) own.add(event);
+        }
+        return Collections.unmodifiableList(own);
+    }
+
+    /** Returns false if this worker must end. A commit whose answer was lost ends it too, and its successor reads the truth. */
+    private boolean applyAll(List<StoredEvent> events, Position through) throws InterruptedException {
+        int done = 0;
+        while (through.isAfter(position)) {
+            if (isStopped()) return false;
+            int end = done + Math.min(batchSize, events.size() - done);
+            List<StoredEvent> batch = events.subList(done, end);
+            Position to = end == events.size() ? through : events.get(end - 1).position();
+            try {
+                if (!writer.apply(position, batch, to)) return false;
+                batchSize = (int) Math.min(2L * batchSize, view.batchSize());
+            } catch (Exception | Error failure) {
+                if (!parkOrPause(batch, failure)) continue;
+                to = batch.get(0).position();
+            }
+            done = end;
+            position = to;
+            eventFailures = 0;
+            databaseFailures = 0;
+            trouble = null;
+            onCommit.run();
+        }
+        return true;
+    }
+
+    /** Returns true if the batch was one event, which is now parked. Otherwise it is time to try again. */
+    private boolean parkOrPause(List<StoredEvent> batch, Throwable failure) throws InterruptedException {
+        // Halving finds the event at fault and commits those before it. It also eases a deadlock or a timeout.
+        if (!batch.isEmpty()) batchSize = Math.max(1, batch.size() / 2);
+        Blame blame = Failures.blame(failure);
+        if (blame == Blame.DATABASE || batch.isEmpty()) {
+            trouble = Failures.describe(failure);
+            if (databaseFailures++ == 0) LOG.warn("{} retries partition {}: {}", view, partition, trouble);
+            Duration pause = view.onFailure().pauseAfter(databaseFailures);
+            pause(pause.compareTo(LONGEST_OUTAGE_PAUSE) < 0 ? pause : LONGEST_OUTAGE_PAUSE);
+            return false;
+        }
+        trouble = null;
+        if (batch.size() > 1) return false;
+        if (++eventFailures >= view.onFailure().attempts() && giveUpOn(batch.get(0), failure, blame)) return true;
+        pause(view.onFailure().pauseAfter(eventFailures));
+        return false;
+    }
+
+    /** Parks the event if that is allowed, and says whether it did. Otherwise it records that the partition has stopped. */
+    private boolean giveUpOn(StoredEvent event, Throwable failure, Blame blame) {
+        String why = Failures.describe(failure);
+        try {
+            try {
+                if (blame == Blame.EVENT && view.onFailure().mostParked() > 0) {
+                    if (!writer.park(position, event, why)) return false;
+                    LOG.warn("{} has parked the event at position {}", view, event.position(), failure);
+                    return true;
+                }
+            } catch (ViewException noRoom) {
+                why = Failures.describe(noRoom);
+            }
+            if (eventFailures == view.onFailure().attempts())
+                LOG.error("{} has stopped at the event at position {}", view, event.position(), failure);
+            writer.recordFailure("The event at position " + event.position() + " keeps failing: " + why);
+        } catch (Exception e) {
+            trouble = Failures.describe(e);
+        }
+        return false;
+    }
+
+    private void pause(Duration duration) throws InterruptedException {
+        boolean unused = stopped.await(duration.toNanos(), NANOSECONDS);
+    }
+
+    private boolean isStopped() {
+        return stopped.getCount() == 0;
+    }
+}

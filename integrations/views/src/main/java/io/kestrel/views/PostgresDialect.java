@@ -1,0 +1,79 @@
+package io.kestrel.views;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/** PostgreSQL. Every setting here lasts for one transaction, so a pooled connection goes back as it came. */
+final class PostgresDialect implements Dialect {
+    /** "KestrelV" in ASCII. */
+    private static final long SCHEMA_LOCK = 0x4b65737472656c56L;
+
+    private static final String COLUMNS_DIFFER = "42P16";
+
+    @Override
+    public void label(Sql sql, String view, String instance) throws SQLException {
+        sql.query("SELECT set_config('application_name', ?, true)", row -> true, labelPrefix(view) + instance);
+    }
+
+    /**
+     * An idle-in-transaction timeout would not do: a client that freezes while it sends a batch leaves its session active. A
+     * transaction is spared for a second, because an instance that is just starting has no lease yet.
+     */
+    @Override
+    public int endTransactionsExcept(Sql sql, String view, Set<String> liveInstances) throws SQLException {
+        String prefix = labelPrefix(view);
+        String overdue = """
+                FROM pg_stat_activity WHERE datname = current_database() AND starts_with(application_name, ?)
+                AND xact_start < clock_timestamp() - interval '1 second'""";
+        List<String> labels = sql.query("SELECT DISTINCT application_name " + overdue, row -> row.getString(1), prefix);
+        int ended = 0;
+        for (String label : labels) {
+            if (liveInstances.contains(label.substring(prefix.length()))) continue;
+            ended += sql.query("SELECT pg_terminate_backend(pid) " + overdue, row -> true, label)
+                    .size();
+        }
+        return ended;
+    }
+
+    @Override
+    public boolean hasSchemaLock() {
+        return true;
+    }
+
+    /** The timeout frees the lock if its holder freezes, even if no other instance of its view is running. */
+    @Override
+    public void lockSchema(Sql sql) throws SQLException {
+        sql.execute("SET LOCAL idle_in_transaction_session_timeout = '10s'");
+        sql.query("SELECT pg_advisory_xact_lock(?)", row -> true, SCHEMA_LOCK);
+    }
+
+    @Override
+    public void limitLockWaits(Sql sql) throws SQLException {
+        sql.execute("SET LOCAL lock_timeout = '1s'");
+    }
+
+    /** Replacing keeps the grants and whatever depends on the view, but can only add columns. */
+    @Override
+    public void replaceSqlView(Sql sql, String name, String table) throws SQLException {
+        Savepoint before = sql.connection().setSavepoint();
+        try {
+            Dialect.super.replaceSqlView(sql, name, table);
+        } catch (SQLException e) {
+            if (!COLUMNS_DIFFER.equals(e.getSQLState())) throw e;
+            sql.connection().rollback(before);
+            sql.execute("DROP VIEW " + name);
+            Dialect.super.replaceSqlView(sql, name, table);
+        }
+    }
+
+    /** A label holds 63 bytes, so the view's name is hashed. */
+    private static String labelPrefix(String view) {
+        long hash = UUID.nameUUIDFromBytes(view.getBytes(UTF_8)).getMostSignificantBits();
+        return "kestrel-view %016x ".formatted(hash);
+    }
+}

@@ -1,0 +1,2 @@
+/** A real PostgreSQL server for tests and benchmarks. */
+package io.kestrel.postgres;
