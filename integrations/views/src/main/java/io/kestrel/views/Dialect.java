@@ -29,7 +29,7 @@ interface Dialect {
     /** Makes later statements of this transaction fail rather than wait long for a lock. */
     default void limitLockWaits(Sql sql) throws SQLException {}
 
-    default void replaceSqlView(Sql sql, String name, String table) throws SQLException {
-        sql.execute("CREATE OR REPLACE VIEW " + name + " AS SELECT * FROM " + table);
+    default void replaceSqlView(Sql sql, String name, String copy) throws SQLException {
+        sql.execute("CREATE OR REPLACE VIEW " + name + " AS SELECT * FROM " + copy);
     }
 }

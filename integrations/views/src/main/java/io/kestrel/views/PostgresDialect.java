@@ -59,15 +59,15 @@ final class PostgresDialect implements Dialect {
 
     /** Replacing keeps the grants and whatever depends on the view, but can only add columns. */
     @Override
-    public void replaceSqlView(Sql sql, String name, String table) throws SQLException {
+    public void replaceSqlView(Sql sql, String name, String copy) throws SQLException {
         Savepoint before = sql.connection().setSavepoint();
         try {
-            Dialect.super.replaceSqlView(sql, name, table);
+            Dialect.super.replaceSqlView(sql, name, copy);
         } catch (SQLException e) {
             if (!COLUMNS_DIFFER.equals(e.getSQLState())) throw e;
             sql.connection().rollback(before);
             sql.execute("DROP VIEW " + name);
-            Dialect.super.replaceSqlView(sql, name, table);
+            Dialect.super.replaceSqlView(sql, name, copy);
         }
     }
 
