@@ -3,8 +3,8 @@ package io.kestrel.views;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -26,10 +26,12 @@ final class PositionWatcher {
             JOIN kestrel_view_versions v ON v.view_name = c.view_name AND v.view_version = c.view_version
             WHERE v.view_name = ? AND v.stage = 'LIVE'""";
 
+    private record Waiter(Position wanted, CompletableFuture<Position> future) {}
+
     private final View view;
     private final KestrelClient client;
     private final Database database;
-    private final Map<CompletableFuture<Position>, Position> waiting = new ConcurrentHashMap<>();
+    private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
     private final Thread thread;
     private volatile boolean closed;
 
@@ -47,8 +49,9 @@ final class PositionWatcher {
 
     CompletableFuture<Position> reached(Position position) {
         CompletableFuture<Position> future = new CompletableFuture<>();
-        waiting.put(future, position);
-        future.whenComplete((reached, failure) -> waiting.remove(future));
+        Waiter waiter = new Waiter(position, future);
+        waiting.add(waiter);
+        future.whenComplete((reached, failure) -> waiting.remove(waiter));
         if (closed) cancelAll();
         else LockSupport.unpark(thread);
         return future;
@@ -90,13 +93,13 @@ final class PositionWatcher {
                         history.get().toString(),
                         view.name()))
                 .get(0);
-        waiting.forEach((future, wanted) -> {
-            if (!wanted.isAfter(reached)) future.complete(reached);
-        });
+        for (Waiter waiter : waiting) {
+            if (!waiter.wanted().isAfter(reached)) waiter.future().complete(reached);
+        }
     }
 
     private void cancelAll() {
-        waiting.keySet()
-                .forEach(future -> future.completeExceptionally(new CancellationException(view + " was closed")));
+        for (Waiter waiter : waiting)
+            waiter.future().completeExceptionally(new CancellationException(view + " was closed"));
     }
 }
