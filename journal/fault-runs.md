@@ -4,7 +4,7 @@ Every counted run of the independent check, newest first. [Verification](../docs
 
 ## `66fc8a7e` and `ebafbbfd`
 
-All seeds are of edition `v2`. It gained a fault between these builds, so a seed draws other faults on each.
+All seeds are of edition `v2`. By mistake it gained a fault between these builds, so a seed draws other faults on each. That has since been undone: `v2` is as it was on `66fc8a7e`.
 
 ### Separate machines
 

@@ -62,9 +62,9 @@ public enum Fault {
     /** As AMNESIA, but the forgetful nodes return to a machine that they had left, where a seal matches the old disk. */
     EXPIRED_SEAL(Reach.SCRIPTED, Edition.V2),
     /** An empty voter copies files, and their source is killed or frozen half way. */
-    COPY_SOURCE_DIES(Reach.SCRIPTED, Edition.V2),
+    COPY_SOURCE_DIES(Reach.SCRIPTED, Edition.V3),
     /** An empty voter copies files, and they are damaged at their source meanwhile. */
-    COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V2);
+    COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V3);
 
     /** Which nodes a fault may strike. */
     enum Reach {

@@ -7,9 +7,12 @@ package io.kestrel.lab.torture.load;
 public enum Edition {
     /** As the first release ran. */
     V1,
-    V2;
+    /** With limits, rules, closed keys and the seal. */
+    V2,
+    /** With files that are copied, archived and compressed. */
+    V3;
 
-    public static final Edition LATEST = V2;
+    public static final Edition LATEST = V3;
 
     public boolean includes(Edition other) {
         return compareTo(other) >= 0;
