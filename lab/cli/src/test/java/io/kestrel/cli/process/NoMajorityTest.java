@@ -61,6 +61,8 @@ class NoMajorityTest extends RealProcessTest {
     void aFollowerLeftAloneSaysSoAtEveryDoor() throws IOException {
         start(3);
         LocalNode alone = cluster.followers().getFirst();
+        // On two busy cores, loading the code of a first append can take all of the time that the one below is given.
+        committed(at(alone).settle(sale("A0", "ada")));
         cluster.allBut(alone).forEach(LocalNode::kill);
         alone.await("waiting for a leader", status -> status.leader() == null && status.waitingFor() != null);
 

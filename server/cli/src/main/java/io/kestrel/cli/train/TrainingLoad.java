@@ -27,6 +27,7 @@ final class TrainingLoad implements AutoCloseable {
 
     private static final Duration WAVE = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(1);
     private static final int HAND_OVER_TRIES = 40;
 
     private final ClientRuntime runtime = ClientRuntime.start(2);
@@ -48,7 +49,13 @@ final class TrainingLoad implements AutoCloseable {
             direct.subscribe(TrainingCalls.subscription(i), Position.START).forEach(_ -> {});
         }
         direct.subscribe(Query.ALL, Position.START).forEach(_ -> {});
-        TrainingCalls.RULES.forEach(clients.getFirst().admin()::setRule);
+        // The first calls to a cold cluster on few cores take longer than the load's timeout.
+        try (KestrelClient admin = KestrelClient.builder(cluster.grpcAddresses())
+                .runtime(runtime)
+                .timeout(SETUP_TIMEOUT)
+                .build()) {
+            TrainingCalls.RULES.forEach(admin.admin()::setRule);
+        }
     }
 
     void handOverTo(LocalNode next) {

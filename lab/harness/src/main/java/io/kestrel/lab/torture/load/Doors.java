@@ -3,6 +3,11 @@ package io.kestrel.lab.torture.load;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.NodeHandle;
+import io.kestrel.lab.http.HttpBodies;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +38,20 @@ final class Doors implements AutoCloseable {
                     .runtime(runtime)
                     .credentials(keys.grpc())
                     .build()));
+        loadOwnCode(targets.getFirst(), keys);
+    }
+
+    /**
+     * On two cores these libraries take seconds to load, and hold the threads on which other errands wait to note that their
+     * answers have come. Nothing is sent, so the nodes stay as cold as they were.
+     */
+    private static void loadOwnCode(Target any, Keyring keys) {
+        new UnaryDoor(any, keys).close();
+        try {
+            HttpBodies.JSON.readTree(HttpBodies.JSON.writeValueAsBytes(HttpBodies.append(Append.of(Event.of("Any")))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     synchronized void add(Target target) {
