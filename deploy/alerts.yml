@@ -77,3 +77,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has mended its log from its peers. If it happens again, replace its disk."
+
+      - alert: KestrelViewNotRunning
+        expr: max by (job, view, version) (kestrel_view_running) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The view {{ $labels.view }} has stopped, or has no instance left. The console says why."
+
+      - alert: KestrelViewBehind
+        expr: min by (job, view) (kestrel_view_lag_seconds) > 60 or max by (job, view) (kestrel_view_parked_events) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The view {{ $labels.view }} is more than a minute behind, or has parked events."

@@ -76,6 +76,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [sequencer-mutants](sequencer-mutants.md): what the simulations of the sequencer missed, and why the remaining mutants are harmless
 - [catching-up](catching-up.md): feeding a voter that is far behind, without slowing commits
 - [subscriptions](subscriptions.md): one pass over each batch, for all who wait
+- [views](views.md): read views in the user's database, and why one row makes them exactly-once
 - [costly-queries](costly-queries.md): a long walk keeps its thread, and takes turns
 - [copying-files](copying-files.md): taking segments and an index from another voter, and whom to believe
 - [read-replicas](read-replicas.md): a tree that arranges itself

@@ -14,11 +14,13 @@ import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
+import io.kestrel.model.ViewReport;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
 import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ViewWire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +162,19 @@ public final class Admin {
                 onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
         return new BatchPage(
                 page.getBatchesList().stream().map(ByteString::toByteArray).toList(), page.getHeadHash());
+    }
+
+    /**
+     * Tells every voter how far a read view has come, for its console and metrics. It neither waits nor fails: send another
+     * about once a second. A token that may read is enough.
+     */
+    public void reportView(ViewReport report) {
+        var request = ViewWire.toWire(report);
+        route.loop.later(() -> {
+            for (Node node : List.copyOf(route.nodes())) {
+                if (node.voter) Unary.call(route, node, StoreGrpc.getReportViewMethod(), request, timeout);
+            }
+        });
     }
 
     CompletableFuture<NodeStatus> status() {

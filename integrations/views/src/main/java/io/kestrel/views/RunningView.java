@@ -8,6 +8,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.model.ViewReport;
 import io.kestrel.views.Versions.Stage;
 import java.time.Duration;
 import java.util.List;
@@ -183,8 +184,24 @@ public final class RunningView implements AutoCloseable {
         else if (monitor.hearsTheCluster()) client.history().ifPresent(coordinator::renew);
     }
 
+    /** One instance reports for all. A view that cannot run has no owner, so then each does. */
     private void observe() {
         monitor.refresh();
+        ViewStatus status = status();
+        if (status.state() == ViewStatus.State.RETIRED) return;
+        if (!coordinator.ownsFirstPartition() && status.instances() > 0) return;
+        client.withTimeout(view.lease())
+                .admin()
+                .reportView(new ViewReport(
+                        status.name(),
+                        status.version(),
+                        ViewReport.State.valueOf(status.state().name()),
+                        status.position(),
+                        status.lagEvents(),
+                        status.lagTime().toMillis(),
+                        status.instances(),
+                        status.parked(),
+                        status.problem() == null ? "" : status.problem()));
     }
 
     private void switchOverIfDue() {

@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.ViewReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +22,6 @@ import javax.sql.DataSource;
  * itself may run more than once for an event, so it must change nothing outside that transaction.
  */
 public final class View {
-    private static final Pattern VIEW_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
-
     /** With the version added, it still fits in PostgreSQL's 63 characters, which it would silently be cut to. */
     private static final Pattern TABLE_NAME = Pattern.compile("[a-z][a-z0-9_]{0,47}");
 
@@ -54,7 +53,7 @@ public final class View {
 
     /** @param name unique among the views of one cluster and of one database */
     public static Builder named(String name, Query query) {
-        require(VIEW_NAME.matcher(name).matches(), "a view's name is up to 64 letters, digits and _.- but got " + name);
+        ViewReport.requireName(name);
         Limits.validate(query);
         return new Builder(name, query);
     }

@@ -9,6 +9,7 @@ import io.kestrel.gateway.call.Transport;
 import io.kestrel.gateway.grpc.GrpcServer;
 import io.kestrel.gateway.http.HttpServer;
 import io.kestrel.gateway.umadb.UmaService;
+import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.EventStore;
 import java.net.InetSocketAddress;
@@ -46,15 +47,22 @@ public final class Gateway implements AutoCloseable {
                 options.tokens(),
                 new SiteCheck(options.hostNames(), options.tokens()),
                 new AuditLog());
+        var views = new ViewReports(System::nanoTime);
         GrpcServer grpc = null;
         try {
             grpc = GrpcServer.open(
-                    options.grpc(), grpcLoops, accessControl, admission, administration, UmaService.bind(admission));
+                    options.grpc(),
+                    grpcLoops,
+                    accessControl,
+                    admission,
+                    administration,
+                    views,
+                    UmaService.bind(admission));
             return new Gateway(
                     transports,
                     admission,
                     grpc,
-                    HttpServer.open(options.http(), httpLoops, accessControl, admission, administration));
+                    HttpServer.open(options.http(), httpLoops, accessControl, admission, administration, views));
         } catch (RuntimeException e) {
             if (grpc != null) grpc.close();
             transports.forEach(Transport::close);

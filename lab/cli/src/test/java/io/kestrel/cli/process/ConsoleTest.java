@@ -8,13 +8,16 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
+import io.kestrel.views.View;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.h2.jdbcx.JdbcDataSource;
 import org.junit.jupiter.api.Test;
 
 /** The console in a real browser. It leaves screenshots in {@code target/}. */
@@ -52,6 +55,26 @@ class ConsoleTest extends SecureProcessTest {
 
         serving.kill();
         browser.awaitText("#health", "this node does not answer");
+    }
+
+    @Test
+    void aViewShowsItsLagAndWhyItHasStopped() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(3);
+        KestrelClient client = client();
+        var database = new JdbcDataSource();
+        database.setURL("jdbc:h2:mem:console;DB_CLOSE_DELAY=-1");
+        closedAfterwards(View.named("sales", Query.ALL).onEvent((_, _) -> {}).start(client, database));
+        closedAfterwards(View.named("seat-map", Query.ALL)
+                .onEvent((event, _) -> event.tagValue("<b>row:"))
+                .start(client, database));
+        Stream.of("A1", "A2", "A3").forEach(seat -> client.append(sale(seat, "ada")));
+
+        browser.open("http://" + cluster.followers().getFirst().spec().http());
+        browser.awaitText("#views tr", "sales.v1\\t3\\t0\\t0\\t1\\t0\\tlive");
+        browser.awaitText("#views tr", "seat-map.v1\\t0\\t3\\t.*stopped The event at position 1 .*<b>row:");
+        browser.saveScreenshot("console-views");
+        assertThat(browser.errors()).isEmpty();
     }
 
     @Test

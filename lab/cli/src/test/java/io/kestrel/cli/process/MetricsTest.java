@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.model.Append;
+import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
+import io.kestrel.model.ViewReport;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -52,6 +54,12 @@ class MetricsTest extends RealProcessTest {
         assertThat(scrape(cluster.leader()))
                 .containsEntry("kestrel_rules", 1.0)
                 .containsKey("kestrel_rule_declines_total{rule=\"sold-out\"}");
+
+        await("a view's report to show", () -> {
+            client().admin()
+                    .reportView(new ViewReport("seats", 2, ViewReport.State.LIVE, Position.START, 7, 0, 1, 0, ""));
+            return scrape(follower).getOrDefault("kestrel_view_lag_events{version=\"2\",view=\"seats\"}", 0.0) == 7;
+        });
 
         List<String> served = Stream.of(follower, cluster.leader())
                 .flatMap(node -> scrape(node).keySet().stream())

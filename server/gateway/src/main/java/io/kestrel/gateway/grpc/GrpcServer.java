@@ -9,6 +9,7 @@ import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.Transport;
+import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
@@ -51,9 +52,10 @@ public final class GrpcServer implements AutoCloseable {
             AccessControl accessControl,
             AdmissionControl admission,
             Administration admin,
+            ViewReports views,
             Service guest) {
         List<Service> services = new ArrayList<>(List.of(
-                StoreService.bind(admission),
+                StoreService.bind(admission, views),
                 AdminService.bind(admission, admin),
                 HealthService.bind(admission),
                 guest));

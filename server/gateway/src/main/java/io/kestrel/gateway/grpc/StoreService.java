@@ -2,6 +2,7 @@ package io.kestrel.gateway.grpc;
 
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.model.Append;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -15,6 +16,7 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.ViewWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.PageCodec;
@@ -25,7 +27,7 @@ import java.util.function.Consumer;
 final class StoreService {
     private StoreService() {}
 
-    static Service bind(AdmissionControl admission) {
+    static Service bind(AdmissionControl admission, ViewReports views) {
         var news = new ClusterNews(admission.store());
         return new Service(StoreGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .raw(
@@ -44,6 +46,10 @@ final class StoreService {
                         StoreService::notAppended)
                 .unary(StoreGrpc.getLookUpMethod(), StoreService::lookUp)
                 .unary(StoreGrpc.getListRulesMethod(), StoreService::listRules)
+                .unary(StoreGrpc.getReportViewMethod(), (report, _) -> {
+                    views.add(ViewWire.fromWire(report));
+                    return Wire.ViewReported.getDefaultInstance();
+                })
                 .streaming(PageCodec.SCAN, StoreService::scan)
                 .streaming(PageCodec.SUBSCRIBE, StoreService::subscribe);
     }

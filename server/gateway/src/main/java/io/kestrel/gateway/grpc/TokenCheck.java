@@ -24,6 +24,7 @@ final class TokenCheck {
             Map.entry("kestrel.v1.Store/LookUp", Grant.READ),
             Map.entry("kestrel.v1.Store/Scan", Grant.READ),
             Map.entry("kestrel.v1.Store/Subscribe", Grant.READ),
+            Map.entry("kestrel.v1.Store/ReportView", Grant.READ),
             Map.entry("kestrel.v1.Admin/Status", Grant.READ),
             Map.entry("umadb.v1.DCB/Append", Grant.APPEND),
             Map.entry("umadb.v1.DCB/Read", Grant.READ),

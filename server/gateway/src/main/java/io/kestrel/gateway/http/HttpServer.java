@@ -6,6 +6,7 @@ import io.kestrel.gateway.access.Tokens;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.Transport;
+import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.node.api.Administration;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -34,13 +35,15 @@ public final class HttpServer implements AutoCloseable {
             Transport transport,
             AccessControl accessControl,
             AdmissionControl admission,
-            Administration admin) {
+            Administration admin,
+            ViewReports views) {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
         routes.addAll(AdminRoutes.all(admission.store(), admin));
         routes.addAll(new RuleRoutes(admin).all());
         routes.addAll(DcbRoutes.all());
         routes.add(OpenApi.route());
-        routes.add(MetricsRoute.of(admission, admin));
+        routes.add(ViewRoutes.list(admission.store(), views));
+        routes.add(MetricsRoute.of(admission, admin, views));
         routes.addAll(ProbeRoutes.all(admission.store()));
         routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);

@@ -2,6 +2,7 @@ package io.kestrel.gateway.metrics;
 
 import com.sun.management.ThreadMXBean;
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Administration;
@@ -34,7 +35,7 @@ public final class Metrics {
     private Figures figures;
     private Administration.DiskSpace disk;
 
-    public Metrics(AdmissionControl admission, Administration admin) {
+    public Metrics(AdmissionControl admission, Administration admin, ViewReports views) {
         this.admission = admission;
         this.admin = admin;
         figures = new Figures(admission.store().status());
@@ -43,6 +44,7 @@ public final class Metrics {
         addReplication();
         addDiskAndHealing();
         addJvm();
+        ViewGauge.all(() -> views.list(figures.status().head())).forEach(registry.getPrometheusRegistry()::register);
     }
 
     /** Blocks. */

@@ -258,6 +258,33 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Status"}}}}
+  /v1/views:
+    get:
+      operationId: views
+      summary: The read views that have reported to this node
+      responses:
+        "200":
+          description: One entry for each version of a view, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  views:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        version: {type: integer}
+                        state: {type: string, enum: [live, building, stopped, silent]}
+                        position: {type: integer}
+                        lagEvents: {type: integer}
+                        lagSeconds: {type: number}
+                        instances: {type: integer}
+                        parked: {type: integer}
+                        problem: {type: string}
+                        silentSeconds: {type: number}
   /healthz:
     get:
       operationId: alive

@@ -20,6 +20,7 @@ import io.kestrel.lab.bench.spread.Protocol;
 import io.kestrel.lab.bench.spread.SpreadScenario;
 import io.kestrel.lab.bench.storm.Manner;
 import io.kestrel.lab.bench.storm.StormScenario;
+import io.kestrel.lab.bench.views.ViewsScenario;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -154,6 +155,11 @@ public final class BenchCommand {
                     int times) {
         if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
         return runner.run(new FailoverScenario(faults, times, rules.checks()));
+    }
+
+    @Command(description = "The on-sale feeds a read view in PostgreSQL on two instances, and one is killed.")
+    int views(@Mixin BenchRunner runner) {
+        return runner.run(new ViewsScenario());
     }
 
     @Command(description = "The on-sale on logs of 1, 10 and 100 million events, with cold caches.")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.cli.Main;
+import io.kestrel.postgres.PostgresServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +60,15 @@ class BenchCommandTest {
 
         assertThat(result.get("checks").asText()).isEqualTo("rules");
         assertThat(result.get("hotSold").asInt()).isEqualTo(20);
+    }
+
+    @Test
+    void viewsEqualTheLogAfterAnInstanceIsKilled() throws IOException {
+        PostgresServer.reasonToSkip().ifPresent(Assumptions::abort);
+        JsonNode result = bench("views --nodes 1 --scale 0.002 --warm-up 1 --seconds 3");
+
+        assertThat(List.of("eventsPerSecond", "lagP99Ms", "shareOfPlainWrites"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
     }
 
     @Test

@@ -7,6 +7,7 @@ import { search, startEvents } from "./events.js";
 import { leaderOf, showHealth, showOverview } from "./overview.js";
 import { ratesBetween } from "./rates.js";
 import { RULES_SHOWN, showRules } from "./rules.js";
+import { startViews } from "./views.js";
 
 const charts = [
   new Chart(byId("appends"), [
@@ -49,5 +50,6 @@ async function listRules() {
 
 onSignIn(search);
 startEvents();
+startViews();
 repeat(1000, survey);
 repeat(1000, listRules);

@@ -1,0 +1,31 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.views.ViewReports;
+import io.kestrel.node.api.EventStore;
+import java.util.List;
+
+/** Lists the read views that have reported to this node. */
+final class ViewRoutes {
+    private ViewRoutes() {}
+
+    static Route list(EventStore store, ViewReports views) {
+        return Route.get("/v1/views", (_, _, response) -> {
+            List<ViewReports.Entry> entries = views.list(store.status().head());
+            response.json(out ->
+                    out.object(() -> out.name("views").array(() -> entries.forEach(view -> write(view, out)))));
+        });
+    }
+
+    private static void write(ViewReports.Entry view, JsonOut out) {
+        out.object(() -> out.field("name", view.report().name())
+                .field("version", view.report().version())
+                .field("state", view.state())
+                .field("position", view.report().position())
+                .field("lagEvents", view.lagEvents())
+                .field("lagSeconds", view.lagSeconds())
+                .field("instances", view.report().instances())
+                .field("parked", view.report().parked())
+                .field("problem", view.report().problem())
+                .field("silentSeconds", view.silentSeconds()));
+    }
+}

@@ -1,0 +1,2 @@
+/** What applications report of their read views. */
+package io.kestrel.gateway.views;
