@@ -49,7 +49,7 @@ public final class ViewReports {
         return heard.values().stream()
                 .map(last -> entry(last.report(), nowNanos - last.atNanos(), head))
                 .sorted(Comparator.comparing((Entry entry) -> entry.report().name())
-                        .thenComparing(entry -> entry.report().version()))
+                        .thenComparingInt(entry -> entry.report().version()))
                 .toList();
     }
 
