@@ -69,6 +69,18 @@ record Direct(NodeHandle handle) {
         return log;
     }
 
+    /** Every match, by fresh reads. */
+    List<StoredEvent> events(Query query) {
+        List<StoredEvent> found = new ArrayList<>();
+        ReadResult page;
+        do {
+            Position after = found.isEmpty() ? Position.START : found.getLast().position();
+            page = read(Selection.events(query).after(after), Consistency.FRESH);
+            found.addAll(page.first().events());
+        } while (page.first().truncated());
+        return found;
+    }
+
     static boolean isFinal(AppendResult answer) {
         return !(answer instanceof AppendResult.Refused || answer instanceof AppendResult.Unknown);
     }

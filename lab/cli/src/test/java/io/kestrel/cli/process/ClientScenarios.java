@@ -1,0 +1,376 @@
+package io.kestrel.cli.process;
+
+import static io.kestrel.cli.process.ClientProxy.Effect.DELAY_REQUEST;
+import static io.kestrel.cli.process.ClientProxy.Effect.LOSE_REPLY;
+import static io.kestrel.cli.process.ClientProxy.Effect.NONE;
+import static io.kestrel.cli.process.RealProcessTest.BRIEFLY;
+import static io.kestrel.cli.process.RealProcessTest.PATIENCE;
+import static io.kestrel.cli.process.RealProcessTest.await;
+import static io.kestrel.cli.process.RealProcessTest.committed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.process.ClientProxy.Fault;
+import io.kestrel.cli.process.DrivenClient.Reply;
+import io.kestrel.cli.process.DrivenClient.Subscribed;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.StoredEvent;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** What every client must do. A subclass for each client says how to start its runner; see clients/README.md. */
+abstract class ClientScenarios extends ClientScenarioFixture {
+    @Scenario
+    void appendsWithConditionsLimitsAndKeys() {
+        connect();
+        Event[] two = {sold(seat).withData("für Ada"), sold(tag("seat:2"))};
+        long first = client.append(two)
+                .key(key)
+                .expect("committed")
+                .has("duplicate", false)
+                .number("first");
+        client.append(two)
+                .key(key)
+                .expect("committed")
+                .has("duplicate", true)
+                .has("first", first)
+                .has("last", first + 1);
+        client.append(sold(seat)).key(key).expect("invalid").has("kind", "KEY_REUSED");
+        client.abandon(key).expect("committed").has("first", first);
+
+        Event note = Event.of("Noted", seat);
+        client.append(note)
+                .onlyIf(new Clause(ofFan, Position.START, 2))
+                .onlyIf(Clause.noneEver(ofSeat))
+                .expect("conflict")
+                .has("clause", 1)
+                .has("position", first);
+        client.append(note)
+                .onlyIf(Clause.noneAfter(ofSeat, Position.of(1L << 40)))
+                .expect("invalid")
+                .has("kind", "BEYOND_HEAD");
+        client.append(note).onlyIf(Clause.noneAfter(ofSeat, Position.of(first))).expect("committed");
+
+        Event third = sold(tag("seat:3"));
+        client.append(third)
+                .within(perFan(2))
+                .key(tag("third"))
+                .expect("declined")
+                .has("reason", "limit");
+        client.append(Event.of("SeatRefunded", fan)).within(perFan(2)).expect("committed");
+        client.append(third)
+                .within(perFan(2))
+                .key(tag("third"))
+                .expect("declined")
+                .has("duplicate", true);
+        long last = client.append(third).within(perFan(2)).expect("committed").number("last");
+
+        client.read(ofFan).expect("events").has("head", last).hasEvents(cluster.log(ofFan));
+        client.read(ofFan)
+                .with("after", first)
+                .expect("events")
+                .hasEvents(cluster.log(ofFan).subList(1, 4));
+    }
+
+    @Scenario
+    void decidesAndMakesEachNoFinal() {
+        connect();
+        try (KestrelClient admin =
+                KestrelClient.builder(cluster.addresses()).timeout(PATIENCE).build()) {
+            admin.admin().setRule(Rule.onTag("banned", tag("fan:banned"), 0, "SeatSold"));
+        }
+        client.buy(seat, tag("fan:banned")).expect("declined").has("reason", "rule");
+        long position = client.buy(seat, fan).key(key).expect("accepted").number("first");
+        client.buy(seat, fan).key(key).expect("accepted").has("first", position).has("duplicate", true);
+        client.buy(seat, tag("fan:bo")).key(key).expect("keyReused");
+        client.buy(tag("seat:2"), fan).key(key).expect("keyReused");
+
+        client.buy(seat, tag("fan:bo")).key(tag("late")).expect("declined").has("reason", "taken");
+        assertClosed(tag("late"));
+        client.buy(tag("seat:2"), fan).key(tag("late")).expect("declined").has("reason", "abandoned");
+        client.buy(tag("seat:2"), fan).expect("accepted");
+        client.buy(tag("seat:3"), fan).key(tag("third")).expect("declined").has("reason", "limit");
+        assertClosed(tag("third"));
+        assertThat(cluster.log(ofFan)).hasSize(2);
+    }
+
+    @Scenario
+    void recognisesItsOwnDecisionAfterTheFactsHaveChanged() {
+        connect();
+        String series = tag("series");
+        client.number(series, fan).expect("accepted");
+        long position = client.number(series, fan).key(key).expect("accepted").number("first");
+        client.number(series, fan).expect("accepted");
+        client.number(series, fan)
+                .key(key)
+                .expect("accepted")
+                .has("first", position)
+                .has("duplicate", true);
+        client.number(series, tag("fan:bo")).key(key).expect("keyReused");
+        assertThat(cluster.log(Query.tagged(series)))
+                .extracting(stored -> stored.event().data().asText())
+                .containsExactly("1", "2", "3");
+    }
+
+    @Scenario
+    void findsTheLeaderFromOneAddress() {
+        connectTo(cluster.nodes.followers().getFirst());
+        await("an append that goes straight to the leader", () -> {
+            Fault watch = cluster.proxy.once(NONE, fan);
+            client.append(sold(seat)).expect("committed");
+            return watch.nodes().contains(cluster.nodes.leader().id());
+        });
+    }
+
+    @Scenario
+    void settlesAnAppendWhoseReplyIsLost() {
+        connect();
+        Fault lost = cluster.proxy.once(LOSE_REPLY, fan);
+        Reply reply = client.append(sold(seat)).onlyIf(Clause.noneEver(ofSeat)).expect("committed");
+        assertThat(lost.nodes()).hasSize(1);
+        reply.has("first", theOnlySale());
+    }
+
+    @Scenario
+    void settlesADecisionWhoseReplyDiesWithTheLeader() {
+        connect();
+        Fault lost = cluster.proxy.always(LOSE_REPLY, fan);
+        CompletableFuture<Reply> sale = client.buy(seat, fan).start();
+        await("the sale", () -> !cluster.log(ofSeat).isEmpty());
+        cluster.nodes.leader().kill();
+        lost.end();
+        sale.join().is("accepted").has("first", theOnlySale());
+    }
+
+    @Scenario
+    void givesTheKeyOfAnUnknownThatHasCommitted() {
+        connect();
+        Fault lost = cluster.proxy.always(LOSE_REPLY, fan);
+        String made = client.buy(seat, fan).timeout(BRIEFLY).expect("unknown").text("key");
+        lost.end();
+        client.buy(seat, fan).key(made).expect("accepted").has("first", theOnlySale());
+        client.abandon(made).expect("committed").has("first", theOnlySale());
+    }
+
+    @Scenario
+    void cancelsAnUnknownThatIsStillOnItsWay() {
+        connect();
+        Fault delay = cluster.proxy.always(DELAY_REQUEST, fan);
+        String made =
+                client.append(sold(seat)).timeout(BRIEFLY).expect("unknown").text("key");
+        delay.end();
+        client.abandon(made).expect("declined").has("reason", "abandoned");
+        delay.deliver();
+        assertClosed(made);
+        assertThat(cluster.log(ofSeat)).isEmpty();
+    }
+
+    @Scenario
+    void aDelayedCopyOfADeclinedAppendNeverCommits() {
+        connect();
+        committed(cluster.append(Append.of(sold(tag("seat:2")))));
+        Fault delay = cluster.proxy.once(DELAY_REQUEST, seat);
+        client.append(sold(seat)).within(perFan(1)).expect("declined");
+        committed(cluster.append(Append.of(Event.of("SeatRefunded", fan))));
+        delay.deliver();
+        committed(cluster.append(Append.of(Event.of("Noted", fan))));
+        assertThat(delay.nodes()).hasSize(1);
+        assertThat(cluster.log(ofSeat)).isEmpty();
+    }
+
+    @Scenario
+    void aRefusalDoesNotUndoAnUnknown() {
+        connect();
+        Fault lost = cluster.proxy.always(LOSE_REPLY, fan);
+        CompletableFuture<Reply> sale =
+                client.append(sold(seat)).timeout(BRIEFLY.multipliedBy(2)).start();
+        await("the sale", () -> !cluster.log(ofSeat).isEmpty());
+        cluster.nodes.nodes().forEach(cluster::isolate);
+        await("the leader to step down", () -> cluster.nodes.findLeader().isEmpty());
+        lost.end();
+
+        CompletableFuture<Reply> read = client.read(ofSeat).timeout(BRIEFLY).start();
+        Reply other = client.append(sold(tag("seat:2"))).timeout(BRIEFLY).expect("refused", "unknown");
+        read.join().is("refused");
+        String made = sale.join().is("unknown").text("key");
+
+        cluster.heal();
+        client.abandon(made).expect("committed").has("first", theOnlySale());
+        if (other.text("answer").equals("refused"))
+            assertThat(cluster.log(ofFan)).hasSize(1);
+    }
+
+    @Scenario
+    void sellsEachSeatOnceThroughALeaderKillAndAFreeze() {
+        LocalNode first = cluster.nodes.leader();
+        connectTo(first);
+        long start = client.read(ofSeat).expect("events").number("head");
+        Query sales = Query.ofTypes("SeatSold");
+        Subscribed subscription = client.subscribe(sales, start);
+        var rush = new Rush(client, tag(""));
+        try {
+            rush.awaitMoreAnswers();
+            first.kill();
+            rush.awaitMoreAnswers();
+            cluster.heal();
+            cluster.nodes.leader().pause();
+            rush.awaitMoreAnswers();
+            cluster.heal();
+            rush.awaitMoreAnswers();
+        } finally {
+            rush.stop();
+        }
+        List<StoredEvent> log = cluster.log(sales).stream()
+                .filter(sale -> sale.position().value() > start)
+                .toList();
+        rush.checkAgainst(log);
+        subscription.delivers(log);
+    }
+
+    @Scenario
+    void takesNoStaleAnswerFromAFollowerThatIsCutOff() {
+        connect();
+        LocalNode follower = cluster.nodes.followers().getFirst();
+        committed(cluster.append(Append.of(sold(seat))));
+        List<StoredEvent> known = cluster.at(follower, node -> node.events(ofSeat));
+        assertThat(known).hasSize(1);
+        cluster.isolate(follower);
+        long written = client.append(Event.of("Noted", fan)).expect("committed").number("last");
+        client.state().has("lastSeen", written);
+        cluster.proxy.reachOnly(follower.id());
+
+        // The follower lacks the first client's write, and cannot confirm the second client's "no".
+        try (DrivenClient second = new DrivenClient(newRunner())) {
+            second.connect(List.of(cluster.proxy.addressOf(follower.id()))).expect("connected");
+            CompletableFuture<Reply> no =
+                    second.buy(seat, tag("fan:bo")).timeout(BRIEFLY).start();
+            client.read(ofFan).with("consistency", "any").timeout(BRIEFLY).expect("refused");
+            no.join().is("refused");
+        }
+        cluster.proxy.reachAll();
+        client.read(ofFan).with("consistency", "any").expect("events").hasEvents(cluster.log(ofFan));
+    }
+
+    @Scenario
+    void aSubscriptionLeavesAFrozenNode() {
+        subscribeAtAFollowerThat(LocalNode::pause);
+    }
+
+    @Scenario
+    void aSubscriptionLeavesANodeThatIsCutOff() {
+        subscribeAtAFollowerThat(cluster::isolate);
+    }
+
+    private void subscribeAtAFollowerThat(Consumer<LocalNode> fails) {
+        LocalNode follower = cluster.nodes.followers().getFirst();
+        cluster.proxy.reachOnly(follower.id());
+        connect();
+        committed(cluster.append(Append.of(sold(seat))));
+        Subscribed subscription = client.subscribe(ofFan, 0);
+        subscription.delivers(cluster.log(ofFan));
+        fails.accept(follower);
+        cluster.proxy.reachAll();
+        committed(cluster.append(Append.of(sold(tag("seat:2")), sold(tag("seat:3")))));
+        subscription.delivers(cluster.log(ofFan));
+    }
+
+    @Scenario
+    void aLongReadAndASubscriptionCarryOnAfterABrokenConnection() {
+        connect();
+        for (int i = 0; i < 12; i++)
+            committed(cluster.append(Append.of(Event.of("Large", fan).withData("x".repeat(1_000_000)))));
+        List<StoredEvent> log = cluster.log(ofFan);
+        cluster.proxy.breakAfter(7_000_000);
+        client.read(ofFan).expect("events").hasEvents(log);
+        assertThat(cluster.proxy.hasBroken()).isTrue();
+        cluster.proxy.breakAfter(7_000_000);
+        client.subscribe(ofFan, 0).delivers(log);
+        assertThat(cluster.proxy.hasBroken()).isTrue();
+    }
+
+    @Scenario
+    void acceptsOnlyTheHistoryThatItWasGiven() {
+        client.connect(cluster.addresses())
+                .with("history", UUID.randomUUID().toString())
+                .expect("connected");
+        client.append(sold(seat)).expect("invalid").has("kind", "OTHER_HISTORY");
+        client.read(ofSeat).expect("invalid").has("kind", "OTHER_HISTORY");
+        client.subscribe(ofSeat, 0).first().is("invalid").has("kind", "OTHER_HISTORY");
+        assertThat(cluster.log(ofSeat)).isEmpty();
+    }
+
+    @Scenario
+    void pinsTheFirstHistoryThatItHears() {
+        connect();
+        client.state()
+                .has(
+                        "history",
+                        Objects.requireNonNull(
+                                cluster.nodes.leader().awaitReady().history()));
+        try (LocalCluster other = LocalCluster.start(singleNode())) {
+            LocalNode stranger = other.leader();
+            for (LocalNode node : cluster.nodes.nodes())
+                cluster.proxy.redirect(node.id(), stranger.spec().grpc());
+            client.read(ofSeat).expect("invalid").has("kind", "OTHER_HISTORY");
+            client.append(sold(seat)).timeout(BRIEFLY).expect("invalid", "unknown", "refused");
+            List<StoredEvent> strangersLog = cluster.at(stranger, Direct::wholeLog);
+            assertThat(strangersLog).isEmpty();
+        } finally {
+            for (LocalNode node : cluster.nodes.nodes())
+                cluster.proxy.redirect(node.id(), node.spec().grpc());
+        }
+    }
+
+    @Scenario
+    void connectsWithTlsAndAToken() {
+        try (LocalCluster secure = LocalCluster.start(singleNode().secure(true));
+                DrivenClient stranger = new DrivenClient(newRunner())) {
+            Secrets secrets = secure.secrets().orElseThrow();
+            String authority = secrets.authority().toString();
+            client.connect(secure.grpcAddresses())
+                    .with("authority", authority)
+                    .with("token", secrets.secret(Grant.ADMIN))
+                    .expect("connected");
+            client.buy(seat, fan).expect("accepted");
+            client.subscribe(ofSeat, 0).first().is("event");
+            stranger.connect(secure.grpcAddresses())
+                    .with("authority", authority)
+                    .with("token", "wrong")
+                    .expect("connected");
+            stranger.read(ofSeat).expect("invalid").has("kind", "UNAUTHENTICATED");
+        }
+    }
+
+    private Event sold(String seatTag) {
+        return Event.of("SeatSold", seatTag, fan);
+    }
+
+    private Limit perFan(int atMost) {
+        return Limit.atMost(atMost, Query.typeAndTags("SeatSold", fan)).less(Query.typeAndTags("SeatRefunded", fan));
+    }
+
+    private long theOnlySale() {
+        List<StoredEvent> sales = cluster.log(ofSeat);
+        assertThat(sales).hasSize(1);
+        return sales.getFirst().position().value();
+    }
+
+    /** Plays a delayed copy that nothing else would stop. */
+    private void assertClosed(String closedKey) {
+        assertThat(cluster.append(Append.of(sold(seat)).withKey(closedKey))).isInstanceOf(AppendResult.Declined.class);
+    }
+}

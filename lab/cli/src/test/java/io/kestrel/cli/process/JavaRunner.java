@@ -1,0 +1,227 @@
+package io.kestrel.cli.process;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Subscription;
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Fact;
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.client.decision.Verdict;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The Java client's runner. It takes the same commands as the others, but needs no process of its own. */
+@SuppressWarnings("NullAway.Init")
+final class JavaRunner implements Runner {
+    private volatile KestrelClient client;
+
+    @Override
+    public void send(JsonNode command, Consumer<JsonNode> replies) {
+        Thread.startVirtualThread(() -> {
+            try {
+                replies.accept(run(command, replies));
+            } catch (InvalidRequestException invalid) {
+                replies.accept(json(invalid.answer(), ""));
+            } catch (UnavailableException unavailable) {
+                replies.accept(json(unavailable.asRefusal(), ""));
+            } catch (RuntimeException unexpected) {
+                replies.accept(answer("error").put("message", unexpected.toString()));
+            }
+        });
+    }
+
+    private JsonNode run(JsonNode command, Consumer<JsonNode> replies) {
+        return switch (command.get("op").asText()) {
+            case "connect" -> connect(command);
+            case "append" -> append(command);
+            case "abandon" ->
+                json(
+                        timed(command).abandon(command.get("key").asText()),
+                        command.get("key").asText());
+            case "read" -> read(command);
+            case "buy" ->
+                decide(
+                        command,
+                        buy(command.get("seat").asText(), command.get("fan").asText()));
+            case "number" ->
+                decide(
+                        command,
+                        number(
+                                command.get("series").asText(),
+                                command.get("owner").asText()));
+            case "subscribe" -> subscribe(command, replies);
+            case "state" ->
+                answer("state")
+                        .put("history", client.history().map(UUID::toString).orElse(null))
+                        .put("lastSeen", client.lastSeen().value());
+            default -> throw new IllegalStateException("no such command: " + command);
+        };
+    }
+
+    private JsonNode connect(JsonNode command) {
+        KestrelClient.Builder builder = KestrelClient.builder(each(command.get("addresses"), JsonNode::asText));
+        if (command.has("history"))
+            builder.history(UUID.fromString(command.get("history").asText()));
+        if (command.has("authority"))
+            builder.tls(Path.of(command.get("authority").asText()));
+        if (command.has("token")) builder.token(command.get("token").asText());
+        client = builder.build();
+        return answer("connected");
+    }
+
+    private JsonNode append(JsonNode command) {
+        Append append = Append.of(each(command.get("events"), JavaRunner::event))
+                .onlyIf(new Condition(each(command.get("condition"), JavaRunner::clause)))
+                .within(each(command.get("limits"), JavaRunner::limit));
+        if (command.has("key")) append = append.withKey(command.get("key").asText());
+        return json(timed(command).append(append), append.key());
+    }
+
+    private JsonNode read(JsonNode command) {
+        boolean fresh = command.get("consistency").asText().equals("fresh");
+        Selection selection = Selection.events(query(command.get("query"))).after(after(command));
+        ReadResult result = timed(command).read(Read.of(selection).with(fresh ? Consistency.FRESH : Consistency.ANY));
+        ObjectNode reply = answer("events").put("head", result.head().value());
+        ArrayNode events = reply.putArray("events");
+        result.first().events().forEach(event -> events.add(json(event)));
+        return reply;
+    }
+
+    private JsonNode subscribe(JsonNode command, Consumer<JsonNode> replies) {
+        try (Subscription subscription = client.subscribe(query(command.get("query")), after(command))) {
+            while (true) subscription.next().events().forEach(event -> replies.accept(json(event)));
+        }
+    }
+
+    private static Decision<String> buy(String seat, String fan) {
+        Fact<Boolean> sold = Fact.exists(Query.typeAndTags("SeatSold", seat));
+        return Decision.given(sold)
+                .<String>then(facts ->
+                        facts.get(sold) ? Verdict.no("taken") : Verdict.append(Event.of("SeatSold", seat, fan)))
+                .within(Limit.atMost(2, Query.typeAndTags("SeatSold", fan)), "limit");
+    }
+
+    private static Decision<String> number(String series, String owner) {
+        Fact<Long> count = Fact.count(Query.typeAndTags("Numbered", series));
+        return Decision.given(count)
+                .then(facts ->
+                        Verdict.append(Event.of("Numbered", series, owner).withData("" + (facts.get(count) + 1))));
+    }
+
+    private JsonNode decide(JsonNode command, Decision<String> decision) {
+        Decision<String> explained = decision.whenDeclined(JavaRunner::reason);
+        if (command.has("key")) explained = explained.withKey(command.get("key").asText());
+        return switch (timed(command).decide(explained)) {
+            case Outcome.Accepted<String> yes -> json(yes.committed(), "").put("answer", "accepted");
+            case Outcome.Declined<String> no -> answer("declined").put("reason", no.reason());
+            case Outcome.KeyReused<String> _ -> answer("keyReused");
+            case Outcome.Failed<String> failed -> json(failed.answer(), failed.key());
+        };
+    }
+
+    private KestrelClient timed(JsonNode command) {
+        return client.withTimeout(Duration.ofMillis(command.get("timeoutMillis").asLong()));
+    }
+
+    private static ObjectNode json(AppendResult result, String key) {
+        return switch (result) {
+            case AppendResult.Committed committed ->
+                answer("committed")
+                        .put("first", committed.first().value())
+                        .put("last", committed.last().value())
+                        .put("duplicate", committed.duplicate());
+            case AppendResult.Conflict conflict -> {
+                var broken = (AppendResult.BrokenClause) conflict.cause();
+                yield answer("conflict")
+                        .put("clause", broken.clause())
+                        .put("position", broken.position().value());
+            }
+            case AppendResult.Declined declined ->
+                answer("declined").put("reason", reason(declined)).put("duplicate", declined.duplicate());
+            case AppendResult.Refused refused -> answer("refused").put("message", refused.reason());
+            case AppendResult.Unknown unknown ->
+                answer("unknown").put("key", key).put("message", unknown.reason());
+            case AppendResult.Invalid invalid ->
+                answer("invalid").put("kind", invalid.kind().name()).put("message", invalid.message());
+        };
+    }
+
+    private static String reason(AppendResult.Declined declined) {
+        return switch (declined.reason()) {
+            case AppendResult.BrokenLimit _ -> "limit";
+            case AppendResult.BrokenRule _ -> "rule";
+            case AppendResult.Abandoned _ -> "abandoned";
+        };
+    }
+
+    private static ObjectNode json(StoredEvent stored) {
+        return answer("event")
+                .put("position", stored.position().value())
+                .put("type", stored.event().type())
+                .put("data", stored.event().data().asText())
+                .set("tags", JSON.valueToTree(stored.event().tags()));
+    }
+
+    private static ObjectNode answer(String name) {
+        return JSON.createObjectNode().put("answer", name);
+    }
+
+    private static Event event(JsonNode json) {
+        return Event.of(
+                json.get("type").asText(),
+                each(json.get("tags"), JsonNode::asText),
+                Data.of(json.get("data").asText()));
+    }
+
+    private static Query query(JsonNode json) {
+        return new Query(each(
+                json.get("items"),
+                item -> new Query.Item(
+                        each(item.get("types"), JsonNode::asText), each(item.get("tags"), JsonNode::asText))));
+    }
+
+    private static Clause clause(JsonNode json) {
+        return new Clause(
+                query(json.get("query")), after(json), json.get("tolerate").asLong());
+    }
+
+    private static Limit limit(JsonNode json) {
+        Limit limit = Limit.atMost(json.get("atMost").asLong(), query(json.get("taken")));
+        return json.has("returned") ? limit.less(query(json.get("returned"))) : limit;
+    }
+
+    private static Position after(JsonNode json) {
+        return Position.of(json.get("after").asLong());
+    }
+
+    private static <T> List<T> each(JsonNode array, Function<JsonNode, T> conversion) {
+        return array.valueStream().map(conversion).toList();
+    }
+
+    @Override
+    public void close() {
+        if (client != null) client.close();
+    }
+}

@@ -1,0 +1,61 @@
+package io.kestrel.cli.process;
+
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the tools of another language for a test. */
+final class Toolchain {
+    /** {@code ./kestrel test} ends by printing the files here. */
+    private static final Path SKIPPED = Path.of("target/skipped");
+
+    private Toolchain() {}
+
+    /** Fetches what a test needs. If that fails, the test is skipped with the reason, except in CI, where it fails. */
+    static void prepare(Path folder, String... command) {
+        try {
+            run(folder, command);
+        } catch (AssertionError | UncheckedIOException failure) {
+            if (System.getenv("CI") != null) throw failure;
+            String name = folder.toAbsolutePath().normalize().getFileName().toString();
+            String reason = "Skipped the tests of the %s client, because %s%n".formatted(name, failure.getMessage());
+            try {
+                Files.writeString(Files.createDirectories(SKIPPED).resolve(name + ".txt"), reason);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            abort(reason);
+        }
+    }
+
+    /** Returns what the command printed, and fails the test unless it succeeds. */
+    static String run(Path folder, String... command) {
+        String shown = "'" + String.join(" ", command) + "'";
+        try {
+            Path output = Files.createTempFile("kestrel-toolchain-", ".txt");
+            try {
+                Process process = new ProcessBuilder(command)
+                        .directory(folder.toFile())
+                        .redirectErrorStream(true)
+                        .redirectOutput(output.toFile())
+                        .start();
+                process.getOutputStream().close();
+                process.onExit().completeOnTimeout(process, 5, TimeUnit.MINUTES).join();
+                if (process.isAlive()) {
+                    process.destroyForcibly();
+                    throw new AssertionError(shown + " did not end:\n" + Files.readString(output));
+                }
+                if (process.exitValue() != 0) throw new AssertionError(shown + " failed:\n" + Files.readString(output));
+                return Files.readString(output);
+            } finally {
+                Files.delete(output);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(shown + " could not be run: " + e.getMessage(), e);
+        }
+    }
+}
