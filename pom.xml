@@ -25,6 +25,7 @@
     <module>server/cli</module>
     <module>integrations/views</module>
     <module>examples/tickets</module>
+    <module>examples/stadium</module>
     <module>lab/harness</module>
     <module>lab/cli</module>
     <module>integrations/junit</module>
@@ -108,6 +109,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-tickets</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-stadium</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

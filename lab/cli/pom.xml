@@ -22,9 +22,14 @@
       <artifactId>kestrel-lab</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-stadium</artifactId>
+    </dependency>
+    <dependency>
+      <!-- Tests use it too, but a test scope here would take it away from 'kestrel tickets'. -->
       <groupId>com.h2database</groupId>
       <artifactId>h2</artifactId>
-      <scope>test</scope>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

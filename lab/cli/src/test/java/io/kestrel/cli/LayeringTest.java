@@ -50,6 +50,7 @@ class LayeringTest {
             "cli",
             "views",
             "tickets",
+            "stadium",
             "disks",
             "postgres",
             "lab");
@@ -107,7 +108,7 @@ class LayeringTest {
     void applicationsNeedNothingOfTheServer() {
         noClasses()
                 .that()
-                .resideInAnyPackage(packages("client", "tickets"))
+                .resideInAnyPackage(packages("client", "tickets", "stadium"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(packages("sequencer", "log", "index", "consensus", "node", "gateway"))

@@ -41,7 +41,7 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND",
         footer = """
 
-        A checkout of the sources also has demo, bench, torture and:
+        A checkout of the sources also has demo, tickets, bench, torture and:
           test     Check formatting, static analysis and layering, and run every test.
                    With --quick, run only those that take seconds.
           dist     Make dist/ and a release archive, which need only Java.

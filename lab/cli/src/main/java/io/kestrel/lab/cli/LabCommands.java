@@ -3,6 +3,7 @@ package io.kestrel.lab.cli;
 import io.kestrel.cli.ExtraCommands;
 import io.kestrel.lab.cli.bench.BenchCommand;
 import io.kestrel.lab.cli.demo.DemoCommand;
+import io.kestrel.lab.cli.tickets.TicketsCommand;
 import io.kestrel.lab.cli.torture.TortureCommand;
 import java.util.List;
 
@@ -10,6 +11,6 @@ import java.util.List;
 public final class LabCommands implements ExtraCommands {
     @Override
     public List<Class<?>> commands() {
-        return List.of(DemoCommand.class, BenchCommand.class, TortureCommand.class);
+        return List.of(DemoCommand.class, TicketsCommand.class, BenchCommand.class, TortureCommand.class);
     }
 }

@@ -77,6 +77,11 @@ final class Browser implements AutoCloseable {
         driver.findElement(By.cssSelector(selector)).sendKeys(text + "\n");
     }
 
+    void type(String selector, String text) {
+        driver.findElement(By.cssSelector(selector)).clear();
+        driver.findElement(By.cssSelector(selector)).sendKeys(text);
+    }
+
     /** Exceptions, failed loads and breaches of the content policy since the last call. */
     List<String> errors() {
         return driver.manage().logs().get(LogType.BROWSER).getAll().stream()

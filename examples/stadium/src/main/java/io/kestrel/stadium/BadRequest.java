@@ -1,0 +1,8 @@
+package io.kestrel.stadium;
+
+/** Its message is shown to the buyer. */
+final class BadRequest extends RuntimeException {
+    BadRequest(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,36 @@
+package io.kestrel.stadium;
+
+import io.kestrel.tickets.Order;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order as the browser sends it. The log keeps what it is given for good, so everything is checked first.
+ *
+ * @param key the browser makes one for each order, and sends it again if it got no answer
+ */
+record OrderForm(
+        @Nullable String fan,
+        @Nullable List<String> seats,
+        @Nullable String code,
+        @Nullable String key) {
+    /** More than a fan may have, so that it is the store that holds them to their limit. */
+    private static final int MOST_SEATS = 20;
+
+    Order toOrder(String show) {
+        if (fan == null || !fan.matches("[\\p{L}\\p{M}\\p{N} .'-]{1,30}"))
+            throw new BadRequest("Give a name of up to 30 letters and digits.");
+        if (seats == null || seats.isEmpty()) throw new BadRequest("Choose a seat on the map first.");
+        if (seats.size() > MOST_SEATS) throw new BadRequest("That is too many seats for one order.");
+        for (String seat : seats) {
+            if (!Stadium.has(seat)) throw new BadRequest("There is no seat " + seat + ".");
+        }
+        if (key == null || !key.matches("[\\w-]{1,64}")) throw new BadRequest("An order needs a key, such as a UUID.");
+
+        Order order = Order.of(fan, show, seats.stream().distinct().toArray(String[]::new))
+                .withKey("order-" + key);
+        if (code == null || code.isEmpty()) return order;
+        if (!code.equals(Stadium.codeOf(show))) throw new BadRequest("This show has no code " + code + ".");
+        return order.withPromo(code);
+    }
+}

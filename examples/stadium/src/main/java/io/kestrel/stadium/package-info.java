@@ -1,0 +1,2 @@
+/** Kestrel Tickets in the browser. Start at {@link io.kestrel.stadium.TicketsApp}. */
+package io.kestrel.stadium;

@@ -1,0 +1,260 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import io.kestrel.postgres.PostgresServer;
+import io.kestrel.tickets.Audit;
+import io.kestrel.tickets.AuditReport;
+import io.kestrel.tickets.Order;
+import io.kestrel.tickets.Rules;
+import io.kestrel.tickets.TicketEvents;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** {@code kestrel tickets} as a process of its own. It leaves screenshots in {@code target/}. */
+class TicketsAppTest extends RealProcessTest {
+    private static final int SEATS = 2_062;
+
+    @Test
+    void aNewcomerBuysSeatsMeetsEachRuleAndWatchesTheRush() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        App app = startApp("");
+        browser.open(app.url());
+        browser.awaitText("#health", "up to date");
+        assertThat(browser.texts("circle.free")).hasSize(SEATS);
+
+        List.of("#J3-5", "#J3-6", "#J3-7", "#J3-8", "#J3-8").forEach(browser::click);
+        assertThat(buy(browser)).isEqualTo("You bought J3-5, J3-6, J3-7.");
+        assertThat(browser.texts("#mine li")).containsExactly("J3-5", "J3-6", "J3-7");
+        assertThat(browser.texts("circle.mine")).hasSize(3);
+
+        browser.type("#wanted", "a1-1 a1-2 a1-3 a1-4");
+        assertThat(buy(browser)).contains("at most 6 tickets");
+        browser.type("#wanted", "<b>");
+        assertThat(buy(browser)).isEqualTo("There is no seat <B>.");
+        assertThat(browser.errors()).singleElement().asString().contains("400");
+        browser.type("#wanted", "J3-6");
+        assertThat(buy(browser)).isEqualTo("Seat J3-6 is already taken. Nothing was bought.");
+        browser.type("#wanted", "J4-6");
+        assertThat(buy(browser)).isEqualTo("You bought J4-6.");
+
+        browser.click("#rush");
+        browser.awaitText("#sold", "^1,");
+        browser.saveScreenshot("tickets-rush");
+        browser.awaitText("#sold", "2,062");
+        browser.awaitText("#rush", "Start the rush");
+        assertThat(browser.texts("circle.free")).isEmpty();
+        assertThat(browser.texts("#code-uses, #most, #twice, #SOLD")).containsExactly("200", "6", "0", "2,058");
+        browser.saveScreenshot("tickets-full");
+
+        browser.click("nav a[href='?saturday']");
+        browser.awaitText("#health", "up to date");
+        assertThat(browser.texts("circle.free")).hasSize(SEATS);
+        assertThat(browser.errors()).isEmpty();
+
+        app.stopAndExpectNothingLeft();
+        browser.awaitText("#health", "does not answer");
+    }
+
+    @Test
+    void thePageWouldShowASeatThatWasSoldTwice() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        browser.open(startApp("--connect " + cluster.grpcAddresses().getFirst()).url());
+
+        // Neither append has a condition, and no rule is set in the store.
+        for (String fan : List.of("ada", "bo"))
+            committed(client().append(Append.of(TicketEvents.sold(Order.of(fan, "friday", "A1-1")))));
+
+        browser.awaitText("#twice.bad", "^1$");
+    }
+
+    @Test
+    void onPostgresTheTableMatchesTheLogThoughTheLeaderAndTheApplicationAreKilled() throws Exception {
+        String database = newPostgresDatabase();
+        start(3);
+        KestrelClient client = client();
+        String options = "--database '%s' --connect %s".formatted(database, String.join(",", cluster.grpcAddresses()));
+        App first = startApp(options);
+        first.post("friday/rush", "{}");
+        await("sales", () -> first.get("friday").get("tickets").size() > 100);
+        first.job().process().destroyForcibly().onExit().join();
+
+        App second = startApp(options);
+        second.post("friday/rush", "{}");
+        cluster.leader().kill();
+        await("the rush to end", () -> !second.get("friday").at("/rush/running").asBoolean());
+        // An order that timed out on a slow machine leaves its seat to a further rush.
+        await("a full stadium", () -> {
+            if (second.get("friday").get("tickets").size() >= SEATS) return true;
+            second.post("friday/rush", "{}");
+            return false;
+        });
+
+        AuditReport audit = Audit.of(client, new Rules(6, 200));
+        assertThat(audit.violations()).isEmpty();
+        assertThat(audit.seatsSold()).isEqualTo(SEATS);
+        assertThat(audit.promoUses()).isEqualTo(Map.of("EARLY-FRIDAY", 200L));
+        second.job().stop();
+        assertThat(count(database, "SELECT count(*) FROM " + second.said("table is (\\w+\\.tickets)")))
+                .isEqualTo(SEATS);
+    }
+
+    @Test
+    void itCanBeRunAgainOnTheSamePostgresWithANewLog() throws Exception {
+        String database = newPostgresDatabase();
+        for (int run = 0; run < 2; run++) {
+            App app = startApp("--database '" + database + "'");
+            assertThat(app.order("ada", "A1-1", "", "k")).isEqualTo("You bought A1-1.");
+            assertThat(app.get("friday").get("tickets")).hasSize(1);
+            app.stopAndExpectNothingLeft();
+        }
+        assertThat(
+                        count(
+                                database,
+                                "SELECT count(*) FROM pg_tables WHERE tableowner = 'kestrel' AND schemaname NOT IN ('pg_catalog', 'information_schema')"))
+                .isZero();
+    }
+
+    @Test
+    void aPurchaseIsInTheViewWhenItIsAnsweredAndCountsOnce() throws IOException {
+        start(1);
+        KestrelClient client = client();
+        // The README's first append, which names no show, must not stop the view.
+        committed(client.append(Append.of(Event.of("SeatSold", "seat:A1", "fan:ada"))));
+        App app = startApp("--connect " + cluster.grpcAddresses().getFirst());
+
+        List<String> seats = app.get("stadium").get("seats").findValuesAsText("name");
+        assertThat(seats).hasSize(SEATS).doesNotHaveDuplicates();
+        for (int i = 0; i < 200; i++) {
+            assertThat(app.order("fan" + i, seats.get(i), "EARLY-FRIDAY", "k" + i))
+                    .startsWith("You bought");
+            assertThat(app.get("friday").get("tickets")).hasSize(i + 1);
+        }
+        assertThat(app.order("fan0", seats.getFirst(), "EARLY-FRIDAY", "k0")).startsWith("You bought");
+        assertThat(app.order("fan0", "P1-1", "", "k0")).contains("another order");
+        assertThat(app.order("late", "P1-1", "EARLY-FRIDAY", "late"))
+                .isEqualTo("The code EARLY-FRIDAY is used up. Nothing was bought.");
+        assertThat(app.order("late", "P1-1", "MADE-UP", "made-up")).contains("no code");
+
+        String order = "{\"fan\":\"eve\",\"seats\":[\"P1-1\"],\"key\":\"eve\"}";
+        assertThat(app.send("POST /api/friday/orders", "evil.example", "application/json", order))
+                .contains(" 403 ");
+        assertThat(app.send("POST /api/friday/orders", "localhost", "text/plain", order))
+                .contains(" 400 ");
+        for (String nonsense : List.of("", "null", "{}", "[", order.replace("\"P1-1\"", "null")))
+            assertThat(app.send("POST /api/friday/orders", "localhost", "application/json", nonsense))
+                    .contains(" 400 ");
+        assertThat(client.count(Query.ALL)).isEqualTo(201);
+    }
+
+    @Test
+    void aWrongDatabaseIsReportedWithoutItsPassword() {
+        CommandRun run = CommandRun.of("tickets", "--database", "postgres://ada:hunter2@127.0.0.1/shop");
+
+        assertThat(run.endedWith(1).err()).contains("jdbc:postgresql://HOST").doesNotContain("hunter2");
+    }
+
+    private static String buy(Browser browser) {
+        browser.click("#buy");
+        browser.awaitText("#answer.bought, #answer.refused", ".");
+        return browser.texts("#answer").getFirst();
+    }
+
+    private App startApp(String options) throws IOException {
+        Terminal terminal = closedAfterwards(new Terminal(Files.createTempDirectory(dir, "terminal")));
+        return new App(terminal.start("kestrel tickets " + options).awaitSaying("Ctrl-C stops it"));
+    }
+
+    private String newPostgresDatabase() {
+        PostgresServer.reasonToSkip().ifPresent(reason -> abort(reason));
+        return closedAfterwards(PostgresServer.start()).newDatabase();
+    }
+
+    private static long count(String database, String query) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(database);
+                Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery(query)) {
+            row.next();
+            return row.getLong(1);
+        }
+    }
+
+    private record App(Terminal.Job job) {
+        String url() {
+            return said("Open (http://127\\.0\\.0\\.1:\\d+/)");
+        }
+
+        String said(String pattern) {
+            Matcher found = Pattern.compile(pattern).matcher(Guide.read(job.outFile()) + Guide.read(job.errFile()));
+            assertThat(found.find()).as(pattern).isTrue();
+            return found.group(1);
+        }
+
+        String order(String fan, String seat, String code, String key) {
+            String form = "{\"fan\":\"%s\",\"seats\":[\"%s\"],\"code\":\"%s\",\"key\":\"%s\"}";
+            return post("friday/orders", form.formatted(fan, seat, code, key))
+                    .get("message")
+                    .asText();
+        }
+
+        JsonNode get(String path) {
+            return bodyOf(send("GET /api/" + path, "localhost", "application/json", ""));
+        }
+
+        JsonNode post(String path, String json) {
+            return bodyOf(send("POST /api/" + path, "localhost", "application/json", json));
+        }
+
+        /** By hand, since Java's HTTP client does not let a test choose the Host. */
+        String send(String request, String host, String type, String body) {
+            String text = "%s HTTP/1.0\r\nHost: %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s";
+            try (Socket socket = new Socket("127.0.0.1", URI.create(url()).getPort())) {
+                socket.getOutputStream()
+                        .write(text.formatted(request, host, type, body.length(), body)
+                                .getBytes(StandardCharsets.UTF_8));
+                return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        void stopAndExpectNothingLeft() {
+            List<ProcessHandle> nodes = job.process().descendants().toList();
+            assertThat(nodes).hasSizeGreaterThanOrEqualTo(3);
+            assertThat(job.stop().err()).doesNotContain("Could not", "\tat ");
+            assertThat(Path.of(said("files are in (\\S+),"))).doesNotExist();
+            await("its nodes to end", () -> nodes.stream().noneMatch(ProcessHandle::isAlive));
+        }
+
+        private static JsonNode bodyOf(String response) {
+            try {
+                return new ObjectMapper().readTree(response.substring(response.indexOf("\r\n\r\n")));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}
