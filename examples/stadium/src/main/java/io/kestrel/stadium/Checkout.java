@@ -1,6 +1,7 @@
 package io.kestrel.stadium;
 
 import io.kestrel.client.decision.Outcome;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Position;
 import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.Order;
@@ -19,7 +20,7 @@ final class Checkout {
 
     record Answer(Result result, String message) {}
 
-    private static final Duration WAIT_FOR_THE_VIEW = Duration.ofSeconds(5);
+    private static final Duration WAIT_FOR_THE_VIEW = Duration.ofSeconds(10);
 
     private final BoxOffice boxOffice;
     private final RunningView view;
@@ -37,6 +38,9 @@ final class Checkout {
                 onceVisible(no.head(), Result.REFUSED, explain(no.reason(), order) + " Nothing was bought.");
             case Outcome.KeyReused<Refusal> _ ->
                 new Answer(Result.REFUSED, "That key belongs to another order. Nothing was bought.");
+            case Outcome.Failed<Refusal> failed
+            when failed.answer() instanceof AppendResult.Declined ->
+                new Answer(Result.REFUSED, "A rule that is set in the store forbids this order. Nothing was bought.");
             // Even if this call wrote nothing, an earlier one with the same key may have.
             case Outcome.Failed<Refusal> _ ->
                 new Answer(Result.UNKNOWN, "We could not confirm your order. Press Buy again: it cannot count twice.");

@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A crowd at one show. Three buyers order each seat at the same moment, and only the store keeps them apart. */
 final class Rush implements AutoCloseable {
-    /** @param answers how many orders were SOLD, had each {@link Refusal}, or went UNANSWERED */
+    /** @param answers how many orders were SOLD, had each {@link Refusal}, or ended in some OTHER way */
     record Progress(boolean running, Map<String, Integer> answers) {}
 
     /** Slow enough to watch. This is not a benchmark. */
@@ -69,7 +69,7 @@ final class Rush implements AutoCloseable {
             for (Order order : rivalsFor(seat.name())) {
                 inFlight.acquireUninterruptibly();
                 boxOffice.sell(order).whenComplete((outcome, failure) -> {
-                    answers.merge(failure == null ? nameOf(outcome) : "UNANSWERED", 1, Integer::sum);
+                    answers.merge(failure == null ? nameOf(outcome) : "OTHER", 1, Integer::sum);
                     inFlight.release();
                 });
             }
@@ -102,7 +102,7 @@ final class Rush implements AutoCloseable {
         return switch (outcome) {
             case Outcome.Accepted<Refusal> _ -> "SOLD";
             case Outcome.Declined<Refusal> no -> no.reason().name();
-            case Outcome.KeyReused<Refusal> _, Outcome.Failed<Refusal> _ -> "UNANSWERED";
+            case Outcome.KeyReused<Refusal> _, Outcome.Failed<Refusal> _ -> "OTHER";
         };
     }
 }

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Files and JSON on the JDK's own HTTP server. Your web framework takes the place of this class. */
 final class WebServer implements AutoCloseable {
@@ -25,6 +27,7 @@ final class WebServer implements AutoCloseable {
         Response answer(HttpExchange request) throws Exception;
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int MOST_BODY_BYTES = 4096;
 
@@ -89,6 +92,7 @@ final class WebServer implements AutoCloseable {
         } catch (BadRequest e) {
             return error(400, String.valueOf(e.getMessage()));
         } catch (Exception e) {
+            LOG.warn("{} failed: {}", request.getRequestURI(), e.toString());
             return error(500, "The application failed: " + e);
         }
     }

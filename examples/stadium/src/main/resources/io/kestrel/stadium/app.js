@@ -70,7 +70,7 @@ function display({ tickets: sold, code, rush, viewLag, viewProblem }) {
   $('rush').textContent = rush.running ? 'The rush is on' : 'Start the rush';
   for (const { id } of $('answers').querySelectorAll('dd')) write(id, rush.answers[id] ?? 0);
   if (viewProblem) showHealth('bad', viewProblem);
-  else showHealth('good', viewLag ? `Events that the view has yet to see: ${viewLag}` : 'The view is up to date');
+  else showHealth('good', viewLag ? `The view is ${viewLag} event${viewLag > 1 ? 's' : ''} behind` : 'The view is up to date');
 }
 
 const showHealth = (className, textContent) => Object.assign($('health'), { className, textContent });

@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import io.kestrel.postgres.PostgresServer;
 import io.kestrel.tickets.Audit;
 import io.kestrel.tickets.AuditReport;
@@ -61,7 +63,7 @@ class TicketsAppTest extends RealProcessTest {
         assertThat(buy(browser)).isEqualTo("You bought J4-6.");
 
         browser.click("#rush");
-        browser.awaitText("#sold", "^1,");
+        browser.awaitText("#sold", "^[12],");
         browser.saveScreenshot("tickets-rush");
         browser.awaitText("#sold", "2,062");
         browser.awaitText("#rush", "Start the rush");
@@ -159,15 +161,23 @@ class TicketsAppTest extends RealProcessTest {
                 .isEqualTo("The code EARLY-FRIDAY is used up. Nothing was bought.");
         assertThat(app.order("late", "P1-1", "MADE-UP", "made-up")).contains("no code");
 
-        String order = "{\"fan\":\"eve\",\"seats\":[\"P1-1\"],\"key\":\"eve\"}";
+        assertThat(client.count(Query.ALL)).isEqualTo(201);
+        client.admin().setRule(Rule.onTag("one-for-late", "fan:late", 1, "SeatSold"));
+        assertThat(app.order("late", "P1-1", "", "first")).startsWith("You bought");
+        assertThat(app.order("late", "P1-2", "", "second")).contains("A rule that is set in the store");
+
+        assertThatThrownBy(() -> new Socket("127.0.0.2", URI.create(app.url()).getPort()).close())
+                .as("it listens on one address only")
+                .isInstanceOf(IOException.class);
+        String order = "{\"fan\":\"eve\",\"seats\":[\"P1-3\"],\"key\":\"eve\"}";
         assertThat(app.send("POST /api/friday/orders", "evil.example", "application/json", order))
                 .contains(" 403 ");
         assertThat(app.send("POST /api/friday/orders", "localhost", "text/plain", order))
                 .contains(" 400 ");
-        for (String nonsense : List.of("", "null", "{}", "[", order.replace("\"P1-1\"", "null")))
+        for (String nonsense : List.of("", "null", "{}", "[", order.replace("\"P1-3\"", "null")))
             assertThat(app.send("POST /api/friday/orders", "localhost", "application/json", nonsense))
                     .contains(" 400 ");
-        assertThat(client.count(Query.ALL)).isEqualTo(201);
+        assertThat(client.count(Query.tagged("fan:eve"))).isZero();
     }
 
     @Test

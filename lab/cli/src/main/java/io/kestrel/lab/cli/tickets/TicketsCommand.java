@@ -24,6 +24,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -75,18 +76,19 @@ public final class TicketsCommand implements Callable<Integer> {
     private final Deque<AutoCloseable> cleanUps = new ArrayDeque<>();
 
     @Override
-    public Integer call() throws IOException, SQLException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         String url = database == null || database.isEmpty() ? ViewDatabase.EMBEDDED : database;
         if (port < 0 || port > 65_535) throw CommandFailure.invalid("--port must be from 0 to 65535.");
         if (port != 0) PortCheck.requireFree(Address.parse("127.0.0.1:" + port), "Choose another with --port.");
-        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.com.zaxxer.hikari", "warn");
+        for (String chatty : List.of("com.zaxxer.hikari", "io.kestrel.views"))
+            System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log." + chatty, "warn");
         requireReachable(url);
 
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
         KestrelClient client = closedAtExit(connect == null ? startCluster() : connectTo(connect));
         // The client learns the log's id from its first answer.
         client.read(Read.of(Selection.latest(Query.ALL)));
-        ViewDatabase tables = new ViewDatabase(url, client.history().orElseThrow());
+        ViewDatabase tables = createSchema(url, client.history().orElseThrow());
         if (connect == null) closedAtExit(tables::dropSchema);
         closedAtExit(tables);
         TicketsApp app = closedAtExit(new TicketsApp(client, tables.pool(), port));
@@ -136,6 +138,16 @@ public final class TicketsCommand implements Callable<Integer> {
                     "Cannot open the database: "
                             + String.valueOf(e.getMessage()).replace(url, "that URL")
                             + "\nGive --database as jdbc:postgresql://HOST/DATABASE?user=NAME&password=SECRET.");
+        }
+    }
+
+    private static ViewDatabase createSchema(String url, UUID history) {
+        try {
+            return new ViewDatabase(url, history);
+        } catch (SQLException e) {
+            throw new CommandFailure(
+                    ExitCode.FAILED,
+                    "Cannot create a schema for the view: " + e.getMessage() + "\nUse a database that this user owns.");
         }
     }
 
