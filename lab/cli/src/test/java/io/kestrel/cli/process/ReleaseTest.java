@@ -54,6 +54,7 @@ class ReleaseTest extends RealProcessTest {
         assertThat(release.resolve("api/kestrel/v1/store.proto")).isNotEmptyFile();
         assertThat(release.resolve("api/kestrel/v1/admin.proto")).isNotEmptyFile();
         assertThat(release.resolve("api/openapi.yaml")).isNotEmptyFile();
+        assertThat(release.resolve("docs/tickets.png")).doesNotExist();
         assertThat(Links.brokenUnder(release)).isEmpty();
 
         String kestrel = release.resolve("kestrel").toString();

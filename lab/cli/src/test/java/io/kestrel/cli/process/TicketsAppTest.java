@@ -108,12 +108,7 @@ class TicketsAppTest extends RealProcessTest {
         second.post("friday/rush", "{}");
         cluster.leader().kill();
         await("the rush to end", () -> !second.get("friday").at("/rush/running").asBoolean());
-        // An order that timed out on a slow machine leaves its seat to a further rush.
-        await("a full stadium", () -> {
-            if (second.get("friday").get("tickets").size() >= SEATS) return true;
-            second.post("friday/rush", "{}");
-            return false;
-        });
+        await("a full stadium", () -> second.get("friday").get("tickets").size() >= SEATS);
 
         AuditReport audit = Audit.of(client, new Rules(6, 200));
         assertThat(audit.violations()).isEmpty();
