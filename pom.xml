@@ -18,6 +18,7 @@
     <module>server/sequencer</module>
     <module>server/log</module>
     <module>server/index</module>
+    <module>server/archive</module>
     <module>server/consensus</module>
     <module>server/node</module>
     <module>server/gateway</module>
@@ -35,6 +36,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <aws.version>2.59.7</aws.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
@@ -74,6 +76,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-index</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

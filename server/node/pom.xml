@@ -35,6 +35,10 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-consensus</artifactId>
     </dependency>
     <dependency>

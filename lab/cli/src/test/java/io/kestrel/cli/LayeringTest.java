@@ -43,6 +43,7 @@ class LayeringTest {
             "sequencer",
             "log",
             "index",
+            "archive",
             "consensus",
             "node",
             "gateway",
@@ -82,7 +83,7 @@ class LayeringTest {
     void noTwoClassesOfTheServerShareASimpleName() {
         Map<String, List<String>> byName = KESTREL
                 .that(resideInAnyPackage(packages(
-                        "model", "protocol", "sequencer", "log", "index", "consensus", "node", "gateway", "cli")))
+                        "model", "protocol", "sequencer", "log", "index", "archive", "consensus", "node", "gateway", "cli")))
                 .stream()
                 .filter(JavaClass::isTopLevelClass)
                 .filter(type -> !type.getSimpleName().equals("package-info"))
@@ -111,7 +112,7 @@ class LayeringTest {
                 .resideInAnyPackage(packages("client", "tickets", "stadium"))
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage(packages("sequencer", "log", "index", "consensus", "node", "gateway"))
+                .resideInAnyPackage(packages("sequencer", "log", "index", "archive", "consensus", "node", "gateway"))
                 .check(KESTREL);
     }
 
@@ -123,6 +124,17 @@ class LayeringTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.rocksdb..")
+                .check(KESTREL);
+    }
+
+    @Test
+    void onlyTheArchivesStoresKnowTheS3Library() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages("archive.store"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("software.amazon..")
                 .check(KESTREL);
     }
 

@@ -161,6 +161,16 @@ public final class SegmentLog implements AutoCloseable {
         return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE).entry();
     }
 
+    /** Like {@link #entry}, but only if its segment is known to be this log's. For what is to be kept elsewhere. */
+    public LogEntry provenEntry(long index) {
+        return reader.recordInOrder(index, LogReader.Proof.REQUIRED).entry();
+    }
+
+    /** What the entry takes in a segment that is not compressed. */
+    public long recordBytesAt(long index) {
+        return reader.header(index, LogReader.Proof.REQUIRED).recordBytes();
+    }
+
     /** The chain after that entry; the origin for index 0. */
     public ChainHead chainAt(long index) {
         return reader.fingerprint(index).chain();

@@ -4,7 +4,7 @@ package io.kestrel.log.batch;
 public final class MalformedBatchException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    MalformedBatchException(String message) {
+    public MalformedBatchException(String message) {
         super(message);
     }
 }

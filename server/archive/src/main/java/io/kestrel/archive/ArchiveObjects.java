@@ -1,0 +1,128 @@
+package io.kestrel.archive;
+
+import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.log.compress.ByteSource;
+import io.kestrel.log.compress.CompressedFile;
+import io.kestrel.log.compress.CompressedFileWriter;
+import io.kestrel.log.compress.DamagedBlockException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects under one folder of a store. Each is a {@link CompressedFile}, so whatever is read has been checked. A call that
+ * fails, or brings damaged bytes, is tried again.
+ *
+ * @param root empty, or ending with a slash
+ * @param patience for how long a store that fails is tried again
+ */
+record ArchiveObjects(ObjectStore store, String root, Duration patience) {
+    /** Bytes that are damaged so often in a row were not damaged on their way. */
+    private static final int MOST_DAMAGED_READS = 10;
+
+    private static final int LEAST_TRIES = 2;
+    private static final Duration FIRST_REST = Duration.ofMillis(20);
+    private static final Duration LONGEST_REST = Duration.ofSeconds(2);
+
+    private interface Call<T extends @Nullable Object> {
+        T run() throws IOException;
+    }
+
+    ArchiveObjects under(String folder) {
+        return new ArchiveObjects(store, root + folder, patience);
+    }
+
+    /** Reads the content once, in order. It is compressed into a temporary file that has no name, so a kill leaves nothing. */
+    void put(String name, ByteSource content, long bytes) throws IOException {
+        try (var draft = FileChannel.open(
+                Files.createTempFile("kestrel-archive-", null),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE)) {
+            long stored = CompressedFileWriter.write(content, bytes, draft).storedBytes();
+            retrying(() -> {
+                store.put(root + name, ByteSource.of(draft), stored);
+                return null;
+            });
+        }
+    }
+
+    /** The content of that object, for any number of threads. */
+    ByteSource open(String name) throws IOException {
+        ByteSource stored = (offset, length) -> store.read(root + name, offset, length);
+        ByteSource content = retrying(() -> CompressedFile.open(stored)).contentIn(stored);
+        return (offset, length) -> retrying(() -> content.read(offset, length));
+    }
+
+    void delete(String name) throws IOException {
+        retrying(() -> {
+            store.delete(root + name);
+            return null;
+        });
+    }
+
+    <T> List<T> list(Function<String, @Nullable T> parse) throws IOException {
+        return list("", parse, _ -> false);
+    }
+
+    /**
+     * @param parse gives null for a name that is damaged. Passing over that could make the archive look shorter than it is.
+     * @param isLast hears of each in order, and may end the list with it
+     */
+    <T> List<T> list(String after, Function<String, @Nullable T> parse, Predicate<T> isLast) throws IOException {
+        List<T> found = new ArrayList<>();
+        for (String last = after; ; ) {
+            ObjectStore.Page page = page(last, parse);
+            for (String name : page.names()) {
+                T item = Objects.requireNonNull(parse.apply(name));
+                found.add(item);
+                if (isLast.test(item)) return found;
+            }
+            if (!page.hasMore()) return found;
+            last = page.names().getLast();
+        }
+    }
+
+    private ObjectStore.Page page(String after, Function<String, ? extends @Nullable Object> parse) throws IOException {
+        for (int tries = 1; ; tries++) {
+            ObjectStore.Page page = retrying(() -> store.list(root, after));
+            List<String> strange = page.names().stream()
+                    .filter(name -> parse.apply(name) == null)
+                    .toList();
+            if (strange.isEmpty()) return page;
+            if (tries == MOST_DAMAGED_READS)
+                throw new ArchiveException(
+                        "'%s' is no part of an archive. Nothing was changed. Move it away, or choose an empty folder or prefix."
+                                .formatted(root + strange.getFirst().replaceAll("\\p{Cntrl}", "?")));
+        }
+    }
+
+    private <T extends @Nullable Object> T retrying(Call<T> call) throws IOException {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        long restNanos = FIRST_REST.toNanos();
+        for (int failed = 0, damaged = 0; ; ) {
+            try {
+                return call.run();
+            } catch (NoSuchFileException | AccessDeniedException settled) {
+                throw settled;
+            } catch (DamagedBlockException damage) {
+                if (++damaged == MOST_DAMAGED_READS) throw damage;
+            } catch (IOException failure) {
+                if (++failed >= LEAST_TRIES && System.nanoTime() - deadlineNanos >= 0) throw failure;
+                LockSupport.parkNanos(restNanos);
+                restNanos = Math.min(2 * restNanos, LONGEST_REST.toNanos());
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.log.segment.RecordHeader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks the batches of an archived log, and checks every hash. It ends about where the archive did when it was last listed,
+ * even if a cluster is still adding to that.
+ */
+public final class ArchiveReader {
+    public static final Fingerprint START = new Fingerprint(0, 0, ChainHead.EMPTY);
+
+    /** A writer may replace partial segments while they are listed or read, but not so often in a row. */
+    private static final int MOST_LISTINGS_WITHOUT_PROGRESS = 5;
+
+    private final ArchivedLog log;
+    private final Deque<ArchivedSegment> ahead = new ArrayDeque<>();
+    private Fingerprint reached;
+    private boolean hasListedAll;
+    private int listingsWithoutProgress;
+    /** The highest entry that any listing has shown to be within reach. */
+    private long promisedIndex;
+
+    /** Of the first segment ahead. */
+    private @Nullable InputStream records;
+
+    private long offset;
+
+    public ArchiveReader(ArchivedLog log, Fingerprint after) {
+        this.log = log;
+        reached = after;
+    }
+
+    /** The last entry of an archived log, by the names of its segments alone. It stops at a gap. */
+    public static Fingerprint endOf(ArchivedLog log) throws IOException {
+        for (Fingerprint end = START; ; ) {
+            ArchivedLog.Listing listing = log.after(end.index());
+            if (!listing.chain().isEmpty()) end = listing.chain().getLast().last();
+            if (!listing.hasMore()) return end;
+        }
+    }
+
+    /**
+     * Null at the end.
+     *
+     * @throws ArchiveException if the archive is damaged, or has a gap
+     * @throws IOException if the store fails, which says nothing against the archive
+     */
+    public @Nullable Batch next() throws IOException {
+        while (nextSegment() instanceof ArchivedSegment segment) {
+            try {
+                if (readRecord(segment) instanceof Batch batch) return batch;
+            } catch (NoSuchFileException supersededMeanwhile) {
+                ahead.clear();
+                records = null;
+                hasListedAll = false;
+            } catch (DamagedBlockException | EOFException | MalformedBatchException e) {
+                throw damaged("the segment " + segment.name() + " is wrong: " + e.getMessage());
+            }
+        }
+        return null;
+    }
+
+    private @Nullable ArchivedSegment nextSegment() throws IOException {
+        while (ahead.isEmpty() && !hasListedAll) {
+            if (++listingsWithoutProgress > MOST_LISTINGS_WITHOUT_PROGRESS) throw damaged("a segment is missing");
+            ArchivedLog.Listing listing = log.after(reached.index());
+            ahead.addAll(listing.chain());
+            long end = (ahead.isEmpty() ? reached : ahead.getLast().last()).index();
+            promisedIndex = Math.max(promisedIndex, end);
+            hasListedAll = !listing.hasMore() && !listing.hasGap() && end == promisedIndex && !log.isMarkedBeyond(end);
+        }
+        return ahead.peekFirst();
+    }
+
+    /** Null unless the record is a batch that extends what has been read. */
+    private @Nullable Batch readRecord(ArchivedSegment segment) throws IOException {
+        InputStream in = records;
+        if (in == null) {
+            in = Prefetcher.stream(log.open(segment), segment.bytes());
+            records = in;
+            offset = 0;
+        }
+        RecordHeader header = RecordHeader.decode(readFully(in, RecordHeader.BYTES), 0, offset);
+        if (header == null || header.index() > reached.index() + 1 || offset + header.recordBytes() > segment.bytes())
+            throw new MalformedBatchException("a record's header is not in its place");
+        byte[] payload = readFully(in, header.payloadBytes());
+        offset += header.recordBytes();
+        if (offset == segment.bytes()) {
+            if (!header.fingerprint().equals(segment.last()))
+                throw new MalformedBatchException("it does not end as its name says");
+            ahead.removeFirst();
+            records = null;
+        }
+        if (header.index() <= reached.index()) return null;
+
+        Batch batch = header.chained() ? Batch.parse(payload) : null;
+        boolean follows = batch == null
+                ? reached.chain().equals(header.chain())
+                : reached.chain().accepts(batch) && batch.head().equals(header.chain());
+        if (!follows) throw new MalformedBatchException("it does not continue the events before it");
+        reached = header.fingerprint();
+        listingsWithoutProgress = 0;
+        return batch;
+    }
+
+    private static byte[] readFully(InputStream in, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        if (in.readNBytes(bytes, 0, length) < length) throw new EOFException("it is cut short");
+        return bytes;
+    }
+
+    private ArchiveException damaged(String how) {
+        return new ArchiveException(
+                ("The archive is damaged after position %d: %s. If the cluster still runs, delete that segment; it is then "
+                                + "stored again. Otherwise use another copy, or give up all later events with "
+                                + "'kestrel restore --through %1$d'.")
+                        .formatted(reached.chain().position(), how));
+    }
+}

@@ -1,0 +1,93 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.compress.ByteSource;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+
+/** The segments of an archive. They may overlap, and the log reaches as far as they leave no gap. */
+public final class ArchivedLog {
+    /** So that a listing takes bounded memory, however long the log is. */
+    static final int MOST_FULL_SEGMENTS = 512;
+
+    /**
+     * @param chain the fewest segments that lead from the entry that was asked for as far as possible
+     * @param superseded partial segments whose entries are all in one segment of the chain
+     * @param hasMore whether the chain may go on, in a further listing
+     * @param hasGap whether there are later segments, which the chain does not reach
+     */
+    public record Listing(
+            List<ArchivedSegment> chain, List<ArchivedSegment> superseded, boolean hasMore, boolean hasGap) {}
+
+    private final ArchiveObjects segments;
+    private final ArchiveObjects ends;
+
+    ArchivedLog(ArchiveObjects segments, ArchiveObjects ends) {
+        this.segments = segments;
+        this.ends = ends;
+    }
+
+    public Listing after(long index) throws IOException {
+        var full = new AtomicInteger();
+        List<ArchivedSegment> found = segments.list(
+                CheckedName.padded(index + 1),
+                ArchivedSegment::parse,
+                segment -> segment.isFull() && full.incrementAndGet() == MOST_FULL_SEGMENTS);
+        List<ArchivedSegment> chain = new ArrayList<>();
+        long reached = index;
+        while (furthestHolding(reached + 1, found).orElse(null) instanceof ArchivedSegment next) {
+            chain.add(next);
+            reached = next.last().index();
+        }
+        boolean hasGap = !found.isEmpty() && found.getLast().last().index() > reached;
+        return new Listing(
+                chain,
+                found.stream()
+                        .filter(segment -> chain.stream().anyMatch(kept -> kept.supersedes(segment)))
+                        .toList(),
+                !hasGap && full.get() == MOST_FULL_SEGMENTS,
+                hasGap);
+    }
+
+    private static Optional<ArchivedSegment> furthestHolding(long index, List<ArchivedSegment> segments) {
+        return segments.stream()
+                .filter(segment -> segment.holds(index))
+                .max(Comparator.comparingLong(
+                                (ArchivedSegment segment) -> segment.last().index())
+                        .thenComparing(ArchivedSegment::isFull)
+                        .thenComparingLong(ArchivedSegment::bytes));
+    }
+
+    /**
+     * Nothing is stored unless the entries lead from the segment's one end to the other, with every hash right.
+     *
+     * @param entries committed ones, by their index. Each is asked for once, in order.
+     */
+    public void put(ArchivedSegment segment, LongFunction<LogEntry> entries) throws IOException {
+        segments.put(segment.name(), new SegmentEncoder(segment, entries), segment.bytes());
+    }
+
+    /** The bytes of the segment file. */
+    public ByteSource open(ArchivedSegment segment) throws IOException {
+        return segments.open(segment.name());
+    }
+
+    void delete(ArchivedSegment superseded) throws IOException {
+        segments.delete(superseded.name());
+    }
+
+    /** Notes that the log has reached this entry, so that a copy which lacks its last segments is not taken for whole. */
+    public void markEnd(long index) throws IOException {
+        ends.put(CheckedName.of(CheckedName.padded(index)), ByteSource.of(new byte[0]), 0);
+    }
+
+    boolean isMarkedBeyond(long index) throws IOException {
+        return !ends.list(CheckedName.padded(index + 1), name -> CheckedName.fieldsOf(name, 1), _ -> true)
+                .isEmpty();
+    }
+}

@@ -1,0 +1,220 @@
+package io.kestrel.archive.store;
+
+import io.kestrel.log.compress.ByteSource;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** A bucket, through the four calls that every S3-compatible store has. Each call has a time limit, and is tried once. */
+final class S3Store implements ObjectStore {
+    private static final Duration LEAST_LIMIT = Duration.ofSeconds(10);
+    /** A transfer that is slower than this counts as stalled. */
+    private static final long LEAST_BYTES_PER_SECOND = 256 << 10;
+
+    private static final int RANGE_BEYOND_THE_END = 416;
+
+    private final ArchiveLocation.Bucket bucket;
+    private final DefaultCredentialsProvider credentials =
+            DefaultCredentialsProvider.builder().build();
+    private volatile @Nullable S3Client client;
+
+    S3Store(ArchiveLocation.Bucket bucket) {
+        this.bucket = bucket;
+    }
+
+    /** The bucket refuses bytes that were damaged on the way, since it is told their MD5. */
+    @Override
+    public void put(String key, ByteSource content, long bytes) throws IOException {
+        String md5 = md5Of(content, bytes);
+        var body = RequestBody.fromContentProvider(
+                () -> new ByteSourceStream(content, bytes), bytes, "application/octet-stream");
+        call(
+                key,
+                bytes,
+                () -> client().putObject(
+                                put -> put.bucket(bucket.name())
+                                        .key(bucket.prefix() + key)
+                                        .contentMD5(md5),
+                                body));
+    }
+
+    @Override
+    public byte[] read(String key, long offset, int length) throws IOException {
+        if (length == 0) return new byte[0];
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        return call(key, length, () -> {
+            try (var body = client().getObject(get ->
+                    get.bucket(bucket.name()).key(bucket.prefix() + key).range(range))) {
+                byte[] bytes = body.readNBytes(length);
+                // Otherwise a broken connection would look like a damaged object.
+                if (body.response().contentLength() instanceof Long promised && promised != bytes.length)
+                    throw new IOException("the answer is not as long as the range that was asked for");
+                return bytes;
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_BEYOND_THE_END) return new byte[0];
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public Page list(String folder, String after) throws IOException {
+        String prefix = bucket.prefix() + folder;
+        ListObjectsV2Response page = call(
+                folder,
+                0,
+                () -> client().listObjectsV2(list -> list.bucket(bucket.name())
+                        .prefix(prefix)
+                        .delimiter("/")
+                        .startAfter(after.isEmpty() ? null : prefix + after)));
+        List<@Nullable String> keys = new ArrayList<>();
+        page.contents().forEach(object -> keys.add(object.key()));
+        page.commonPrefixes().forEach(subFolder -> keys.add(subFolder.prefix()));
+        // An answer that is no listing at all is read as an empty one by the library.
+        if (page.isTruncated() == null || (page.keyCount() != null && page.keyCount() > keys.size()))
+            throw new IOException("the bucket's listing is damaged");
+        var names = new TreeSet<String>();
+        for (String key : keys) {
+            if (key == null || !key.startsWith(prefix)) throw new IOException("the bucket's listing is damaged");
+            // Some tools mark a folder with an empty object of its name.
+            if (key.length() > prefix.length()) names.add(key.substring(prefix.length()));
+        }
+        if (page.isTruncated() && names.isEmpty()) throw new IOException("the bucket's listing is cut short");
+        return new Page(List.copyOf(names), page.isTruncated());
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        try {
+            call(
+                    key,
+                    0,
+                    () -> client().deleteObject(
+                                    delete -> delete.bucket(bucket.name()).key(bucket.prefix() + key)));
+        } catch (NoSuchFileException _) {
+            // Amazon's own S3 does not mind, but others do.
+        }
+    }
+
+    @Override
+    public void close() {
+        if (client instanceof S3Client open) open.close();
+        credentials.close();
+    }
+
+    /** Made on first use, since finding the region may take the network. */
+    private synchronized S3Client client() {
+        if (client instanceof S3Client open) return open;
+        S3Client made = S3Client.builder()
+                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .credentialsProvider(credentials)
+                .region(region())
+                .endpointOverride(bucket.endpoint())
+                .forcePathStyle(bucket.endpoint() != null)
+                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                // Many compatible stores know neither the newer checksums nor a body that is signed in chunks.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+                .build();
+        client = made;
+        return made;
+    }
+
+    private Region region() {
+        if (bucket.region() instanceof String given) return Region.of(given);
+        if (bucket.endpoint() != null) return Region.US_EAST_1;
+        try {
+            return new DefaultAwsRegionProviderChain().getRegion();
+        } catch (SdkClientException noneIsSet) {
+            return Region.US_EAST_1;
+        }
+    }
+
+    /**
+     * A socket has no time limit for writing. So the call runs on a virtual thread, whose socket an interrupt closes. That
+     * thread touches no file but the one that it sends.
+     */
+    private <T> T call(String key, long bytes, Callable<T> request) throws IOException {
+        Duration limit = LEAST_LIMIT.plusSeconds(bytes / LEAST_BYTES_PER_SECOND);
+        var task = new FutureTask<>(request);
+        Thread.ofVirtual().name("kestrel-s3").start(task);
+        try {
+            return task.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            throw new IOException("the bucket gave no answer within " + limit.toSeconds() + " s");
+        } catch (ExecutionException e) {
+            throw withoutSecrets(key, Objects.requireNonNull(e.getCause()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        } finally {
+            task.cancel(true);
+        }
+    }
+
+    /** A server may repeat the request's headers in its message, and so may the library. So only codes are passed on. */
+    private IOException withoutSecrets(String key, Throwable failure) {
+        if (failure instanceof S3Exception answer) {
+            String given = answer.awsErrorDetails() == null
+                    ? null
+                    : answer.awsErrorDetails().errorCode();
+            String code = given != null && given.matches("[A-Z][a-z][A-Za-z]{0,40}") ? " " + given : "";
+            String said = "the bucket answered " + answer.statusCode() + code;
+            if ("NoSuchKey".equals(given)) return new NoSuchFileException(key);
+            if ("NoSuchBucket".equals(given) || answer.statusCode() == 301)
+                return new AccessDeniedException(null, null, said + "; check its name and its region");
+            if (answer.statusCode() == 401 || answer.statusCode() == 403)
+                return new AccessDeniedException(null, null, said + "; check the credentials and their rights");
+            return new IOException(said);
+        }
+        if (String.valueOf(failure.getMessage()).startsWith("Unable to load credentials"))
+            return new AccessDeniedException(
+                    null, null, "no credentials were found; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof IOException) return new IOException("the call to the bucket failed: " + cause);
+        }
+        return new IOException("the call to the bucket failed, or its answer was damaged: "
+                + failure.getClass().getSimpleName());
+    }
+
+    private static String md5Of(ByteSource content, long bytes) throws IOException {
+        try {
+            var md5 = MessageDigest.getInstance("MD5");
+            new ByteSourceStream(content, bytes)
+                    .transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), md5));
+            return Base64.getEncoder().encodeToString(md5.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java has MD5", e);
+        }
+    }
+}
