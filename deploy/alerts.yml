@@ -42,6 +42,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is nearly full, or will be within a day. Enlarge the volume of every node."
 
+      - alert: KestrelArchiveBehind
+        # The voter that uploads knows best. A node with no archive gives NaN, which min ignores.
+        expr: min by (job) (kestrel_archive_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive of {{ $labels.job }} is {{ $value | humanizeDuration }} behind. Commits go on. 'kestrel status' says why."
+
+      - alert: KestrelArchiveFailing
+        expr: kestrel_archive_failing == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot list or extend the archive. 'kestrel status' says why."
+
       - alert: KestrelNodeNotReady
         expr: kestrel_ready == 0
         for: 15m

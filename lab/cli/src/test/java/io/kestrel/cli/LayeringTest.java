@@ -83,7 +83,16 @@ class LayeringTest {
     void noTwoClassesOfTheServerShareASimpleName() {
         Map<String, List<String>> byName = KESTREL
                 .that(resideInAnyPackage(packages(
-                        "model", "protocol", "sequencer", "log", "index", "archive", "consensus", "node", "gateway", "cli")))
+                        "model",
+                        "protocol",
+                        "sequencer",
+                        "log",
+                        "index",
+                        "archive",
+                        "consensus",
+                        "node",
+                        "gateway",
+                        "cli")))
                 .stream()
                 .filter(JavaClass::isTopLevelClass)
                 .filter(type -> !type.getSimpleName().equals("package-info"))

@@ -3,6 +3,7 @@ package io.kestrel.archive;
 import io.kestrel.archive.store.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Archive {
     private static final String VERSION = "v1";
+    /** A store that has not answered yet has more likely been mistyped than broken down. */
+    private static final Duration PATIENCE_AT_FIRST = Duration.ofSeconds(5);
 
     /** Who writes the archive. One cannot continue the other's, since they number the entries differently. */
     public enum Kind {
@@ -85,7 +88,8 @@ public final class Archive {
     }
 
     private static @Nullable Archive find(ArchiveObjects place) throws IOException {
-        List<Root> roots = place.list(Root::parse);
+        Duration patience = Collections.min(List.of(place.patience(), PATIENCE_AT_FIRST));
+        List<Root> roots = new ArchiveObjects(place.store(), place.root(), patience).list(Root::parse);
         if (roots.isEmpty()) return null;
         if (roots.size() > 1) {
             throw new ArchiveException("It holds several archives: %s. Move all but one away."

@@ -35,7 +35,7 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
     private static final Duration FIRST_REST = Duration.ofMillis(20);
     private static final Duration LONGEST_REST = Duration.ofSeconds(2);
 
-    private interface Call<T extends @Nullable Object> {
+    private interface Call<T> {
         T run() throws IOException;
     }
 
@@ -53,7 +53,7 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
             long stored = CompressedFileWriter.write(content, bytes, draft).storedBytes();
             retrying(() -> {
                 store.put(root + name, ByteSource.of(draft), stored);
-                return null;
+                return true;
             });
         }
     }
@@ -68,7 +68,7 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
     void delete(String name) throws IOException {
         retrying(() -> {
             store.delete(root + name);
-            return null;
+            return true;
         });
     }
 
@@ -108,7 +108,7 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
         }
     }
 
-    private <T extends @Nullable Object> T retrying(Call<T> call) throws IOException {
+    private <T> T retrying(Call<T> call) throws IOException {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         long restNanos = FIRST_REST.toNanos();
         for (int failed = 0, damaged = 0; ; ) {

@@ -1,9 +1,11 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.compress.ByteSource;
+import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
@@ -58,7 +60,31 @@ public final class ArchivedIndexes {
         Disk.syncDirectory(folder);
     }
 
-    public InputStream stream(ArchivedIndex checkpoint, ArchivedIndex.File file) throws IOException {
+    /**
+     * Reads every file of the newest checkpoint, if there is one.
+     *
+     * @throws ArchiveException if one is not as it was stored
+     */
+    public void checkNewest() throws IOException {
+        List<ArchivedIndex> all = list();
+        if (all.isEmpty()) return;
+        ArchivedIndex newest = all.getLast();
+        String name = newest.name();
+        try {
+            for (ArchivedIndex.File file : filesOf(newest)) {
+                name = file.objectName();
+                stream(newest, file).transferTo(OutputStream.nullOutputStream());
+            }
+        } catch (NoSuchFileException | DamagedBlockException e) {
+            if (!list().contains(newest)) return;
+            throw new ArchiveException(
+                    ("The events are sound, but the index's file %s is missing or damaged, so a restore would index more of them. "
+                                    + "Delete it, and the next checkpoint stores it again.")
+                            .formatted(name));
+        }
+    }
+
+    private InputStream stream(ArchivedIndex checkpoint, ArchivedIndex.File file) throws IOException {
         return Prefetcher.stream(open(checkpoint.node(), file), file.bytes());
     }
 
@@ -120,7 +146,7 @@ public final class ArchivedIndexes {
     private Set<ArchivedIndex.File> readableFilesOf(ArchivedIndex checkpoint) throws IOException {
         try {
             return new HashSet<>(filesOf(checkpoint));
-        } catch (NoSuchFileException deletedMeanwhile) {
+        } catch (NoSuchFileException | DamagedBlockException ofNoUse) {
             return new HashSet<>();
         }
     }

@@ -29,7 +29,7 @@ public record ArchivedSegment(Fingerprint before, Fingerprint last, long bytes, 
                 Base64.getUrlEncoder().withoutPadding().encodeToString(encoded)));
     }
 
-    static @Nullable ArchivedSegment parse(String name) {
+    public static @Nullable ArchivedSegment parse(String name) {
         if (!(CheckedName.fieldsOf(name, 4) instanceof String[] fields)) return null;
         var in = ByteBuffer.wrap(Base64.getUrlDecoder().decode(fields[3]));
         return new ArchivedSegment(

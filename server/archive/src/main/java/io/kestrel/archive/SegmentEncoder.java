@@ -49,8 +49,9 @@ final class SegmentEncoder implements ByteSource {
         reached = record.header().fingerprint();
         boolean isLast = reached.index() >= segment.last().index() || encodedBytes >= segment.bytes();
         if (isLast && !(reached.equals(segment.last()) && encodedBytes == segment.bytes())) {
-            throw new ArchiveException("The entries after position %d do not lead to where they should. Run 'kestrel verify'."
-                    .formatted(segment.before().chain().position()));
+            throw new ArchiveException(
+                    "The entries after position %d do not lead to where they should. Run 'kestrel verify'."
+                            .formatted(segment.before().chain().position()));
         }
     }
 }

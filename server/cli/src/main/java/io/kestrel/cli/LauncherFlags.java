@@ -11,7 +11,7 @@ public final class LauncherFlags {
         List<String> flags = switch (arguments[0]) {
             case "node" -> JvmFlags.forProduction();
             case "bench" -> JvmFlags.forMeasuring();
-            case "import", "read" -> JvmFlags.forThroughput();
+            case "import", "read", "backup", "restore" -> JvmFlags.forThroughput();
             default -> JvmFlags.forLoad();
         };
         flags.forEach(System.out::println);

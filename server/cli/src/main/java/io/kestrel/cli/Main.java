@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.cli.backup.BackupCommand;
 import io.kestrel.cli.backup.RestoreCommand;
 import io.kestrel.cli.cluster.DownCommand;
@@ -112,6 +113,7 @@ public final class Main {
     private static int execute(CommandLine kestrel, String[] arguments) {
         var errors = new ErrorReporter();
         return kestrel.registerConverter(Address.class, Address::parse)
+                .registerConverter(ArchiveLocation.class, Main::archiveLocation)
                 .registerConverter(Path.class, Main::localPath)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 // An event's data may well begin with an @.
@@ -119,6 +121,15 @@ public final class Main {
                 .setParameterExceptionHandler(errors)
                 .setExecutionExceptionHandler(errors)
                 .execute(arguments);
+    }
+
+    /** Any other exception would be printed with the text, which may hold a secret by mistake. */
+    private static ArchiveLocation archiveLocation(String text) {
+        try {
+            return ArchiveLocation.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     /** Otherwise s3://bucket/x would quietly become a local folder named "s3:". */

@@ -124,6 +124,11 @@ public final class EventIndex implements AutoCloseable {
         return IndexScrubber.damagedFilesIn(folder);
     }
 
+    /** @throws DamagedIndexException if this file of a checkpoint is a table, and fails its checksums */
+    public static void requireSoundFile(Path file) {
+        IndexScrubber.requireSound(file);
+    }
+
     /** Deletes a closed index, so that the next open starts empty. A crash half way leaves no half index. */
     public static void destroy(Path folder) {
         IndexFolder.destroy(folder);

@@ -7,6 +7,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -66,6 +67,19 @@ public final class BackupRestorer implements AutoCloseable {
         if (unwrittenBytes >= BYTES_PER_SYNC) write();
     }
 
+    /** Removes what a restore that is closed has written. */
+    public static void undo(Path folder) throws IOException {
+        Path mark = folder.resolve("restored");
+        try (Stream<Path> entries = Files.list(folder)) {
+            for (Path entry : entries.toList()) {
+                if (!entry.equals(mark) && !entry.endsWith("lost+found")) Disk.deleteTree(entry);
+            }
+        }
+        // It goes last, since it keeps a node from starting on the rest.
+        Disk.syncDirectory(folder);
+        new RestoreMark(folder).remove();
+    }
+
     /** Returns the end of the restored log. */
     public ChainHead finish() {
         write();
@@ -83,8 +97,7 @@ public final class BackupRestorer implements AutoCloseable {
     private void write() {
         if (unwritten.isEmpty()) return;
         // The log would wait for room, as a running node should. A command should say so and end.
-        if (!log.hasRoom())
-            throw new StartupException("The disk is full. Make room, empty the data folder, and restore again.");
+        if (!log.hasRoom()) throw new StartupException("The disk is full. Make room, and restore again.");
         log.append(List.copyOf(unwritten));
         unwritten.clear();
         unwrittenBytes = 0;

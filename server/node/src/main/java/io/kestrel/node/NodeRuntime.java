@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -7,7 +8,9 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.archive.Archiver;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.copy.FileCatchUp;
@@ -121,12 +124,19 @@ final class NodeRuntime implements AutoCloseable {
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
         if (!follows) own(new FileService(config.folder(), state, consensus, network, config.onFatal()));
+        ObjectStore archive = null;
+        Archiver archiver = null;
+        if (config.archive() instanceof ArchiveOptions options) {
+            archive = own(options.location().open());
+            if (!follows) archiver = own(new Archiver(config, options, archive, state, consensus));
+        }
         FileCatchUp fileCatchUp = own(new FileCatchUp(
                 config,
                 state,
                 consensus,
                 network,
                 readIndex,
+                archive,
                 incidents,
                 cause instanceof Restart.SegmentsCopied copied ? copied.index() : null,
                 (segments, index) -> restart.accept(new Restart.SegmentsCopied(segments, index))));
@@ -148,6 +158,7 @@ final class NodeRuntime implements AutoCloseable {
                         traffic,
                         CatchUpGauge.of(state, readIndex),
                         fileCatchUp,
+                        archiver == null ? null : archiver.health(),
                         clockSkew),
                 traffic,
                 memory);
@@ -157,6 +168,7 @@ final class NodeRuntime implements AutoCloseable {
         consensus.start(new Applier(state, appends, tree, clockSkew, restart));
         healing.watch(consensus, indexer);
         fileCatchUp.start();
+        if (archiver != null) archiver.start();
     }
 
     NodeStore store() {

@@ -7,6 +7,7 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.PingResponse;
+import io.kestrel.node.archive.ArchiveHealth;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.heal.Healing;
@@ -15,7 +16,9 @@ import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
 import io.kestrel.node.watch.ClockSkewMonitor;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ record StatusReport(
         CallCounters traffic,
         CatchUpGauge catchUp,
         FileCatchUp fileCatchUp,
+        @Nullable ArchiveHealth archive,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
@@ -71,10 +75,14 @@ record StatusReport(
 
     private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
-        details.put(
-                "warnings",
-                Stream.concat(consensus.warnings().stream(), clockSkew.warning().stream())
-                        .toList());
+        List<String> warnings = new ArrayList<>(consensus.warnings());
+        clockSkew.warning().ifPresent(warnings::add);
+        // A node that is not ready does not look at the archive.
+        if (archive != null && state.readiness().isReady()) {
+            warnings.addAll(archive.warnings());
+            details.put("archive", archive.details());
+        }
+        details.put("warnings", warnings);
         details.put("timestampAheadMs", clockSkew.aheadMillis());
         details.put("release", Versions.CURRENT.release());
         details.put("entryFormat", consensus.writableFormat());

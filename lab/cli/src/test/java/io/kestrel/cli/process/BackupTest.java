@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class BackupTest extends SecureProcessTest {
     @Test
     void aUrlIsNotTakenForALocalFolder() {
-        assertThat(CommandRun.of("backup", "s3://bucket/x")
+        assertThat(CommandRun.of("backup", "gs://bucket/x")
                         .endedWith(ExitCode.INVALID)
                         .err())
                 .contains("is a URL");
@@ -168,7 +168,12 @@ class BackupTest extends SecureProcessTest {
                         .err())
                 .contains("not empty");
 
-        Path second = Path.of(backup(), "00000000000000000002.batches");
+        Path second;
+        try (Stream<Path> files = Files.walk(Path.of(backup()))) {
+            second = files.filter(file -> file.toString().contains("2.2.full."))
+                    .findFirst()
+                    .orElseThrow();
+        }
         byte[] bytes = Files.readAllBytes(second);
         bytes[bytes.length - 1] ^= 1;
         Files.write(second, bytes);

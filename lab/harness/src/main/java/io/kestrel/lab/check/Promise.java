@@ -46,6 +46,8 @@ public enum Promise {
     EVERY_CALL_SETTLES(11, "after healing, every append and every buyer in a storm has a final answer"),
     SUBSCRIBERS_KEEP_UP(11, "every subscriber reaches the end of the log, though another never reads"),
     HEALTHY_MAJORITY_SERVES(12, "beside a healthy majority, commits pause for two seconds at most"),
+    ARCHIVE_CATCHES_UP(0, "once the bucket works, the archive reaches the end of the log with no operator"),
+    ARCHIVE_IS_THE_LOG(0, "the archive reads back as the committed log, and never held anything else"),
     /** Not a promise of the store, but of the run: without it a pass would mean nothing. */
     THE_RUN_HAD_TEETH(
             -1,

@@ -64,7 +64,9 @@ public enum Fault {
     /** An empty voter copies files, and their source is killed or frozen half way. */
     COPY_SOURCE_DIES(Reach.SCRIPTED, Edition.V3),
     /** An empty voter copies files, and they are damaged at their source meanwhile. */
-    COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V3);
+    COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V3),
+    /** The cluster keeps an archive, in a bucket that stalls, fails and damages bytes by turns. */
+    FAULTY_BUCKET(Reach.THROUGHOUT, Edition.V3);
 
     /** Which nodes a fault may strike. */
     enum Reach {
@@ -75,7 +77,9 @@ public enum Fault {
         /** The promises hold only while most disks keep what they synced. */
         MINORITY_OF_DISKS,
         SCRIPTED,
-        FINALE
+        FINALE,
+        /** It lasts the whole round, beside the faults that are dealt. */
+        THROUGHOUT
     }
 
     private final Reach reach;
@@ -96,9 +100,9 @@ public enum Fault {
         return faults;
     }
 
-    /** Whether it comes only once, after the faults that are dealt. */
-    public boolean endsARound() {
-        return reach == Reach.FINALE;
+    /** Whether episodes are made of it. The others come once, at the end of a round, or last all through it. */
+    public boolean isDealt() {
+        return reach != Reach.FINALE && reach != Reach.THROUGHOUT;
     }
 
     Reach reach() {

@@ -126,6 +126,10 @@ final class Nemesis {
         return awaitHealing("a forked log");
     }
 
+    Optional<String> hashOfTheLog() {
+        return rig.leader().flatMap(operator::hashOfTheLog);
+    }
+
     /** To be called while no client reads. */
     void damageUnread() {
         if (!schedule.includes(Fault.DAMAGE_EVERYWHERE)) return;
@@ -317,6 +321,7 @@ final class Nemesis {
                     EXPIRED_SEAL,
                     COPY_SOURCE_DIES,
                     COPY_SOURCE_DAMAGED,
+                    FAULTY_BUCKET,
                     AMNESIA,
                     MEMBERSHIP_CHANGE,
                     WIPED_MAJORITY,

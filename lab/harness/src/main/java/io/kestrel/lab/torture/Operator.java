@@ -5,8 +5,11 @@ import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Machine;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.UnavailableException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +29,23 @@ record Operator(Workload workload, Dice dice) {
             return true;
         } catch (RuntimeException refused) {
             return false;
+        }
+    }
+
+    /** The hash at a fresh head. Empty if the node does not say. */
+    Optional<String> hashOfTheLog(Machine through) {
+        byte[] start =
+                ChainHead.EMPTY.writeTo(ByteBuffer.allocate(ChainHead.BYTES)).array();
+        try {
+            return through.node()
+                    .status()
+                    .map(NodeStatus::history)
+                    .map(history -> workload.handle(through.id())
+                            .admin(Duration.ofSeconds(5))
+                            .batchesAfter(history, start, true)
+                            .headHash());
+        } catch (UnavailableException _) {
+            return Optional.empty();
         }
     }
 

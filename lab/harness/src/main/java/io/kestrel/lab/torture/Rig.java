@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster under torture: its machines and the network between them. */
 final class Rig implements AutoCloseable {
@@ -34,7 +35,7 @@ final class Rig implements AutoCloseable {
     private final int voters;
     private final boolean keepsSeals;
 
-    Rig(TortureOptions options, HistoryWriter history) {
+    Rig(TortureOptions options, HistoryWriter history, @Nullable BucketFaults bucket) {
         this.history = history;
         voters = options.nodes();
         keepsSeals = options.edition().includes(Edition.V2);
@@ -42,6 +43,7 @@ final class Rig implements AutoCloseable {
                 .nodes(voters)
                 .replicas(options.replicas())
                 .secure(options.secure())
+                .customise(spec -> bucket == null ? spec : bucket.install(spec))
                 .customise(spec -> inNarrowTree(spec, options))
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
                         .withMainClass(options.nodeMain())

@@ -52,6 +52,7 @@ final class Schedule {
 
     List<Fault> allBut(Fault.Reach... excluded) {
         return faults.stream()
+                .filter(fault -> fault.reach() != Fault.Reach.THROUGHOUT)
                 .filter(fault -> !List.of(excluded).contains(fault.reach()))
                 .collect(Collectors.toCollection(ArrayList::new));
     }

@@ -104,7 +104,8 @@ public final class Torture {
         try (var history = new HistoryWriter(round.folder().resolve(HISTORY));
                 var timeline =
                         new PrintWriter(Files.newBufferedWriter(round.folder().resolve("timeline.txt")), true);
-                var rig = new Rig(round, history);
+                var bucket = round.faults().contains(Fault.FAULTY_BUCKET) ? new BucketFaults(round) : null;
+                var rig = new Rig(round, history, bucket);
                 var workload = new Workload(
                         rig.votersAndReplicas().stream().map(Rig::targetOf).toList(),
                         rig.keys(),
@@ -133,6 +134,7 @@ public final class Torture {
             if (whole) nemesis.damageUnread();
             narrator.accept("reading every node's log");
             workload.recordLogs(patience);
+            if (whole && bucket != null) bucket.check(nemesis::hashOfTheLog, history, narrator);
 
             if (whole) nemesis.wipeAMajority();
             if (whole) nemesis.acceptALoss();

@@ -26,7 +26,7 @@ final class Victims {
         return switch (fault.reach()) {
             case LEADER -> leaderFirst().subList(0, 1);
             case FOLLOWER -> List.of(leaderFirst().getLast());
-            case ALL, SCRIPTED, FINALE -> dice.shuffled(rig.machines());
+            case ALL, SCRIPTED, FINALE, THROUGHOUT -> dice.shuffled(rig.machines());
             case ANY ->
                 some(dice.percent(65) ? dice.between(1, rig.minority()) : dice.between(rig.minority() + 1, all));
             case MINORITY_OF_DISKS -> {

@@ -28,6 +28,8 @@ class CheckerTest {
             Promise.FAILED_SYNC_STOPS_THE_NODE,
             Promise.NO_CRASHES,
             Promise.WIPED_MAJORITY_STOPS,
+            Promise.ARCHIVE_CATCHES_UP,
+            Promise.ARCHIVE_IS_THE_LOG,
             Promise.SUBSCRIBERS_KEEP_UP);
 
     record Lie(Promise breaks, String name, Consumer<Script> told) {

@@ -71,8 +71,9 @@ public sealed interface ArchiveLocation {
         if (query == null) return settings;
         for (String setting : query.split("&")) {
             String[] parts = setting.split("=", 2);
-            if (parts.length != 2 || parts[1].isBlank() || !Set.of("endpoint", "region").contains(parts[0]))
-                throw credentialsDoNotBelong();
+            if (parts.length != 2
+                    || parts[1].isBlank()
+                    || !Set.of("endpoint", "region").contains(parts[0])) throw credentialsDoNotBelong();
             settings.put(parts[0], parts[1]);
         }
         return settings;
@@ -80,7 +81,7 @@ public sealed interface ArchiveLocation {
 
     private static URI endpoint(String text) throws URISyntaxException {
         var url = new URI(text);
-        if (!text.matches("https?://[^?]+") || url.getHost() == null)
+        if (!text.matches("https?://[^?@]+") || url.getHost() == null)
             throw new IllegalArgumentException("Its endpoint must be like https://HOST:PORT");
         return url;
     }

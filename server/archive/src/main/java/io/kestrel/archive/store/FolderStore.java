@@ -102,8 +102,9 @@ final class FolderStore implements ObjectStore {
 
     private static void deleteIfAbandoned(Path draft) {
         try {
-            if (Files.getLastModifiedTime(draft).toInstant().isBefore(Instant.now().minus(ABANDONED_AFTER)))
-                Files.delete(draft);
+            if (Files.getLastModifiedTime(draft)
+                    .toInstant()
+                    .isBefore(Instant.now().minus(ABANDONED_AFTER))) Files.delete(draft);
         } catch (IOException _) {
             // Its writer has just finished, or this is a reader who may not delete.
         }

@@ -1,6 +1,11 @@
 package io.kestrel.cli.backup;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveReader;
+import io.kestrel.archive.BatchAppender;
+import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
@@ -9,9 +14,9 @@ import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
-import io.kestrel.log.backup.BackupWriter;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;
@@ -20,6 +25,7 @@ import io.kestrel.model.Selection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -32,24 +38,28 @@ import picocli.CommandLine.Parameters;
         name = "backup",
         sortOptions = false,
         description = {
-            "Copy a running cluster's events into a folder, and check the copy.",
-            "It holds every append acknowledged before it began. Run again on the same folder, it fetches only what is new."
+            "Copy a running cluster's events into a folder or a bucket, or check a copy.",
+            "It holds every append acknowledged before it began. Run again on the same place, it fetches only what is new. For a backup that the cluster keeps current by itself, give its nodes --archive."
         },
         footer = """
 
         Examples:
           kestrel backup /backups/tickets --connect 10.0.0.2:50051
           kestrel backup /backups/tickets --quick     often, between full checks
-          kestrel backup /backups/tickets --check     needs no cluster""")
+          kestrel backup s3://acme/tickets --check    needs no cluster""")
 @SuppressWarnings("NullAway.Init")
 public final class BackupCommand implements Runnable {
-    private static final long FILE_BYTES = 128 << 20;
+    /** A segment is gathered in memory. */
+    private static final long SEGMENT_BYTES = 32 << 20;
+
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-    @Parameters(paramLabel = "FOLDER", description = "Empty, or an earlier backup of the same cluster.")
-    Path folder;
+    @Parameters(
+            paramLabel = "PLACE",
+            description = "Empty, or an earlier backup of the same cluster: " + ArchiveLocation.FORMS + ".")
+    ArchiveLocation place;
 
-    @Option(names = "--check", description = "Only check the backup that is there.")
+    @Option(names = "--check", description = "Only check the backup or the archive that is there.")
     boolean checkOnly;
 
     @Option(names = "--quick", description = "Check the new files, but not those of earlier runs.")
@@ -68,16 +78,39 @@ public final class BackupCommand implements Runnable {
 
     @Override
     public void run() {
-        job.run(output, checkOnly ? this::checkOnly : this::backUp);
+        job.run(output, place, () -> {
+            if (EarlierFormat.folderAt(place) instanceof Path folder) {
+                checkEarlierFormat(folder);
+                return;
+            }
+            try (ObjectStore store = place.open()) {
+                if (checkOnly) checkOnly(Archive.open(store, PATIENCE));
+                else backUp(store);
+            }
+        });
     }
 
-    private void checkOnly() {
+    private void checkEarlierFormat(Path folder) {
+        if (!checkOnly) {
+            throw new CommandFailure(
+                    ExitCode.FAILED,
+                    folder
+                            + " is a backup in an earlier format. It can be checked and restored, but not added to. Choose another place.");
+        }
         BackupManifest manifest = BackupReader.requireFinished(folder);
-        checkFiles(manifest);
-        report(manifest, 0, true);
+        job.begin("checking", manifest.saved().position());
+        BackupReader.readAll(folder, manifest, job::passed);
+        report(manifest.history(), manifest.saved(), 0, true);
     }
 
-    private void backUp() throws IOException {
+    private void checkOnly(Archive archive) throws IOException {
+        ChainHead head = checkLog(archive, ArchiveReader.START);
+        job.again("checking the newest index checkpoint");
+        archive.indexes().checkNewest();
+        report(archive.history(), head, 0, true);
+    }
+
+    private void backUp(ObjectStore store) throws IOException {
         long target;
         UUID history;
         List<String> addresses;
@@ -89,57 +122,69 @@ public final class BackupCommand implements Runnable {
             history = client.history().orElseGet(() -> Objects.requireNonNull(status.history()));
             addresses = BatchSource.addressesOf(connection, status);
         }
-        try (var writer = BackupWriter.open(folder, history, FILE_BYTES);
-                var source = new BatchSource(connection, addresses, history, connection.timeoutOr(PATIENCE))) {
-            BackupManifest earlier = writer.manifest();
-            if (!quick) checkFiles(earlier);
-            fetch(source, writer, target);
-            report(writer.manifest(), writer.head().position() - earlier.saved().position(), !quick);
+        Archive archive = Archive.of(history, Archive.Kind.BACKUP, store, PATIENCE);
+        Fingerprint earlier = ArchiveReader.endOf(archive.log());
+        var appender = new BatchAppender(archive.log(), earlier, SEGMENT_BYTES);
+        try (var source = new BatchSource(connection, addresses, history, connection.timeoutOr(PATIENCE))) {
+            fetch(source, appender, target);
         }
+        ChainHead head = checkLog(archive, quick ? earlier : ArchiveReader.START);
+        if (head.isBefore(appender.head()))
+            throw new CommandFailure(ExitCode.FAILED, place + " does not hold what was written to it.");
+        report(history, head, head.position() - earlier.chain().position(), !quick);
     }
 
-    private void fetch(BatchSource source, BackupWriter writer, long target) throws IOException {
-        long had = writer.head().position();
+    private void fetch(BatchSource source, BatchAppender appender, long target) throws IOException {
+        long had = appender.head().position();
         if (target < had) {
             throw new CommandFailure(
                     ExitCode.FAILED,
                     ("The backup reaches position %d, but the cluster only %d. Nothing was changed. "
-                                    + "If the cluster has lost data, keep this folder and choose another for new backups.")
+                                    + "If the cluster has lost data, keep this backup and choose another place for new ones.")
                             .formatted(had, target));
         }
         job.begin("copying", target);
         // Closed keys and rule changes may follow the last event, so it goes on to the next event or to a fresh head.
-        for (boolean complete = false; !complete && writer.head().position() <= target; ) {
-            boolean hasEvents = writer.head().position() == target;
-            BatchSource.Page page = source.after(writer.head(), !hasEvents, hasEvents && !any);
-            if (page.batches().isEmpty()) writer.requireEndsWith(page.headHash());
+        for (boolean complete = false; !complete && appender.head().position() <= target; ) {
+            boolean hasEvents = appender.head().position() == target;
+            BatchSource.Page page = source.after(appender.head(), !hasEvents, hasEvents && !any);
+            if (page.batches().isEmpty()) appender.requireEndsWith(page.headHash());
             for (Batch batch : page.batches()) {
-                writer.add(batch);
+                appender.add(batch);
                 job.passed(batch);
             }
-            complete = hasEvents && writer.head().hash().toString().equals(page.headHash());
+            complete = hasEvents && appender.head().hash().toString().equals(page.headHash());
         }
-        writer.finish();
+        appender.finish();
     }
 
-    private void checkFiles(BackupManifest manifest) {
-        job.begin("checking", manifest.saved().position());
-        BackupReader.readAll(folder, manifest, job::passed);
+    /** Returns the end of the log. */
+    private ChainHead checkLog(Archive archive, Fingerprint after) throws IOException {
+        job.begin("checking", ArchiveReader.endOf(archive.log()).chain().position());
+        var reader = new ArchiveReader(archive.log(), after);
+        ChainHead head = after.chain();
+        while (reader.next() instanceof Batch batch) {
+            job.passed(batch);
+            head = batch.head();
+        }
+        return head;
     }
 
-    private void report(BackupManifest manifest, long added, boolean allChecked) {
-        ChainHead head = manifest.saved();
+    private void report(UUID history, ChainHead head, long added, boolean allChecked) {
+        String last =
+                head.position() == 0 ? "" : " The last is from " + Instant.ofEpochMilli(head.timestampMillis()) + ".";
         output.result(
-                () -> "%s holds %,d events of history %s, %,d of them new. %s checked."
+                () -> "%s holds %,d events of history %s, %,d of them new. %s checked.%s"
                         .formatted(
-                                folder,
+                                place,
                                 head.position(),
-                                manifest.history(),
+                                history,
                                 added,
-                                allChecked ? "All are" : "The new ones are"),
+                                allChecked ? "All are" : "The new ones are",
+                                last),
                 () -> JsonNodeFactory.instance
                         .objectNode()
-                        .put("history", manifest.history().toString())
+                        .put("history", history.toString())
                         .put("head", head.position())
                         .put("hash", head.hash().toString())
                         .put("added", added)

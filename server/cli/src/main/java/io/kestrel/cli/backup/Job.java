@@ -1,11 +1,14 @@
 package io.kestrel.cli.backup;
 
+import io.kestrel.archive.ArchiveException;
+import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Progress;
 import io.kestrel.log.backup.BackupException;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.node.archive.ArchiveHealth;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -34,26 +37,31 @@ final class Job {
         position = batch.lastPosition();
     }
 
-    void run(Output output, Work work) {
+    void run(Output output, ArchiveLocation place, Work work) {
         Progress.during(
-                () -> explainFailures(work), output, () -> "%s: position %,d of %,d".formatted(step, position, target));
+                () -> explainFailures(place, work),
+                output,
+                () -> "%s: position %,d of %,d".formatted(step, position, target));
     }
 
-    private static void explainFailures(Work work) {
+    private static void explainFailures(ArchiveLocation place, Work work) {
         try {
             work.run();
         } catch (BackupException e) {
             throw new CommandFailure(ExitCode.FAILED, String.valueOf(e.getMessage()));
+        } catch (ArchiveException e) {
+            throw new CommandFailure(ExitCode.FAILED, place + ": " + e.getMessage());
         } catch (IOException e) {
-            throw fileTrouble(e);
+            throw trouble(place, e);
         } catch (UncheckedIOException e) {
-            throw fileTrouble(Objects.requireNonNull(e.getCause()));
+            throw trouble(place, Objects.requireNonNull(e.getCause()));
         }
     }
 
-    private static CommandFailure fileTrouble(IOException cause) {
+    private static CommandFailure trouble(ArchiveLocation place, IOException cause) {
+        String advice =
+                place instanceof ArchiveLocation.Folder ? " Check the path, its permissions and the free space." : "";
         return new CommandFailure(
-                ExitCode.FAILED,
-                "A file cannot be used (" + cause + "). Check the path, its permissions and the free space.");
+                ExitCode.FAILED, "Cannot go on with " + place + ": " + ArchiveHealth.explain(cause) + advice);
     }
 }

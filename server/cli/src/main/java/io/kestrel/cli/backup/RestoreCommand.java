@@ -1,6 +1,10 @@
 package io.kestrel.cli.backup;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveReader;
+import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
@@ -14,10 +18,15 @@ import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.BackupRestorer;
+import io.kestrel.node.archive.IndexRestorer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,19 +39,23 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         sortOptions = false,
         description = {
-            "Make the data folders of a new cluster from a backup.",
+            "Make the data folders of a new cluster from an archive or a backup.",
             "Positions, timestamps and idempotency keys survive. The cluster gets a new history id, so old nodes cannot join it and clients of the old one are told."
         },
         footer = """
 
         Examples:
           kestrel restore /backups/tickets --dir data      then 'kestrel up'
+          kestrel restore s3://acme/tickets --dir data --until 2027-01-05T09:30:00Z
           kestrel restore /backups/tickets --data /var/lib/kestrel
               on every voter; then start them all, and run 'kestrel init' once""")
 @SuppressWarnings("NullAway.Init")
 public final class RestoreCommand implements Runnable {
-    @Parameters(paramLabel = "FOLDER", description = "The backup.")
-    Path backup;
+    /** A restore takes hours, and must outlast a bucket's bad minutes. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    @Parameters(paramLabel = "PLACE", description = "The archive or the backup: " + ArchiveLocation.FORMS + ".")
+    ArchiveLocation place;
 
     @Option(names = "--data", paramLabel = "DIR", description = "One voter's data folder. It must be empty.")
     @Nullable
@@ -66,6 +79,13 @@ public final class RestoreCommand implements Runnable {
     @Nullable
     Long through;
 
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            description = "Or give up what has a later timestamp than this, as in 2027-01-05T09:30:00Z.")
+    @Nullable
+    OffsetDateTime until;
+
     @Mixin
     Output output = new Output();
 
@@ -76,35 +96,61 @@ public final class RestoreCommand implements Runnable {
         if ((data == null) == (dir == null))
             throw CommandFailure.invalid("Say where to restore to, with either --data or --dir.");
         if (through != null && through < 0) throw CommandFailure.invalid("--through must be 0 or more.");
-        job.run(output, this::restore);
+        if (through != null && until != null) throw CommandFailure.invalid("Give either --through or --until.");
+        job.run(output, place, this::restore);
     }
 
     private void restore() throws IOException {
-        Consumer<Consumer<Batch>> batches = chooseBatches();
-        // Reading it twice costs less than half-filled folders would, in an hour when nobody is calm.
-        batches.accept(job::passed);
-        if (data != null) {
-            report(
-                    fill(data, batches),
-                    "Do the same on every other voter, start them all, and run 'kestrel init' once.");
-            return;
+        try (ObjectStore store = place.open()) {
+            Filling filling = EarlierFormat.folderAt(place) instanceof Path backup
+                    ? fromEarlierFormat(backup)
+                    : fromArchive(Archive.open(store, PATIENCE));
+            if (data != null) {
+                Restored restored = fillAll(List.of(data), filling);
+                report(restored, "Do the same on every other voter, start them all, and run 'kestrel init' once.");
+                return;
+            }
+            try (LocalCluster cluster = newCluster(Objects.requireNonNull(dir))) {
+                Restored restored =
+                        fillAll(cluster.nodes().stream().map(LocalNode::dataDir).toList(), filling);
+                cluster.save();
+                report(restored, "Start the new cluster with 'kestrel up --dir " + dir + "'.");
+            }
         }
-        LocalCluster cluster = newCluster(Objects.requireNonNull(dir));
-        ChainHead head = ChainHead.EMPTY;
-        for (LocalNode node : cluster.nodes()) head = fill(node.dataDir(), batches);
-        cluster.save();
-        cluster.close();
-        report(head, "Start the new cluster with 'kestrel up --dir " + dir + "'.");
     }
 
-    private Consumer<Consumer<Batch>> chooseBatches() {
-        if (through instanceof Long position) {
-            job.begin("checking", position);
-            return reader -> BackupReader.readThrough(backup, position, reader);
-        }
-        BackupManifest manifest = BackupReader.requireFinished(backup);
-        job.begin("checking", manifest.saved().position());
-        return reader -> BackupReader.readAll(backup, manifest, reader);
+    private RestorePoint point() {
+        if (through != null) return new RestorePoint.Through(through);
+        return until == null ? new RestorePoint.All() : new RestorePoint.Until(until.toInstant());
+    }
+
+    private Filling fromArchive(Archive archive) throws IOException {
+        job.begin(
+                "listing",
+                Objects.requireNonNullElse(
+                        through, ArchiveReader.endOf(archive.log()).chain().position()));
+        return (folder, point, consumer) -> {
+            var index = new IndexRestorer(archive.indexes());
+            point.read(archive.log(), consumer.andThen(index::add));
+            job.again("fetching and checking the index of " + folder);
+            return index.installIn(folder, output::note);
+        };
+    }
+
+    private Filling fromEarlierFormat(Path backup) {
+        if (until != null)
+            throw CommandFailure.invalid(backup + " is a backup in an earlier format, which takes only --through.");
+        BackupManifest manifest = through == null ? BackupReader.requireFinished(backup) : null;
+        job.begin(
+                "checking",
+                manifest == null
+                        ? Objects.requireNonNull(through)
+                        : manifest.saved().position());
+        return (_, _, consumer) -> {
+            if (manifest == null) BackupReader.readThrough(backup, Objects.requireNonNull(through), consumer);
+            else BackupReader.readAll(backup, manifest, consumer);
+            return 0;
+        };
     }
 
     private LocalCluster newCluster(Path in) {
@@ -116,24 +162,52 @@ public final class RestoreCommand implements Runnable {
         return LocalCluster.prepare(options);
     }
 
-    private ChainHead fill(Path folder, Consumer<Consumer<Batch>> batches) throws IOException {
-        job.again("writing " + folder);
-        try (BackupRestorer restoration = BackupRestorer.begin(folder)) {
-            batches.accept(batch -> {
-                restoration.add(batch);
-                job.passed(batch);
-            });
-            return restoration.finish();
+    /** If it fails, the folders are as they were, so that the next command can use them. */
+    private Restored fillAll(List<Path> folders, Filling filling) throws IOException {
+        List<Path> absent = folders.stream().filter(Files::notExists).toList();
+        List<Path> begun = new ArrayList<>();
+        try {
+            Restored first = null;
+            for (Path folder : folders) {
+                try (BackupRestorer restorer = BackupRestorer.begin(folder)) {
+                    begun.add(folder);
+                    job.again("writing " + folder);
+                    RestorePoint point = first == null ? point() : new RestorePoint.Exactly(first.head());
+                    long indexed = filling.fill(folder, point, batch -> {
+                        restorer.add(batch);
+                        job.passed(batch);
+                    });
+                    var restored = new Restored(restorer.finish(), indexed);
+                    if (first == null) first = restored;
+                }
+            }
+            return Objects.requireNonNull(first);
+        } catch (IOException | RuntimeException failure) {
+            for (Path folder : begun) {
+                BackupRestorer.undo(folder);
+                if (absent.contains(folder)) Files.delete(folder);
+            }
+            throw failure;
         }
     }
 
-    private void report(ChainHead head, String next) {
+    private void report(Restored restored, String next) {
+        ChainHead head = restored.head();
         String last = head.position() == 0 ? "" : ", the last from " + Instant.ofEpochMilli(head.timestampMillis());
         output.result(
-                () -> "Restored %,d events%s. %s".formatted(head.position(), last, next),
+                () -> "Restored %,d events%s. The nodes will index the last %,d. %s"
+                        .formatted(head.position(), last, head.position() - restored.indexed(), next),
                 () -> JsonNodeFactory.instance
                         .objectNode()
                         .put("head", head.position())
-                        .put("hash", head.hash().toString()));
+                        .put("hash", head.hash().toString())
+                        .put("indexed", restored.indexed()));
     }
+
+    private interface Filling {
+        /** Gives the consumer the batches, and returns the position through which it has put an index into the folder. */
+        long fill(Path folder, RestorePoint point, Consumer<Batch> consumer) throws IOException;
+    }
+
+    private record Restored(ChainHead head, long indexed) {}
 }

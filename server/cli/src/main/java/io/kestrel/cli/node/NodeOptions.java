@@ -164,6 +164,9 @@ final class NodeOptions {
     SecurityOptions security = new SecurityOptions();
 
     @Mixin
+    ArchiveSettings archive = new ArchiveSettings();
+
+    @Mixin
     SizeOptions sizes = new SizeOptions();
 
     NodeConfig node() {
@@ -183,6 +186,7 @@ final class NodeOptions {
                                         Versions.CURRENT.readingUpTo(atLeast(1, "--max-entry-format", maxEntryFormat))),
                         consensus(self))
                 .withTree(tree())
+                .withArchive(archive.options())
                 .withSize(sizes.size());
     }
 

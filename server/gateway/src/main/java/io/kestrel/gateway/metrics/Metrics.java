@@ -43,6 +43,7 @@ public final class Metrics {
         addTraffic();
         addReplication();
         addDiskAndHealing();
+        addArchive();
         addJvm();
         ViewGauge.all(() -> views.list(figures.status().head())).forEach(registry.getPrometheusRegistry()::register);
     }
@@ -125,6 +126,23 @@ public final class Metrics {
                 detail("healing.suffixesSetAside"));
         counter("index_rebuilds", "Times that the index was thrown away", detail("indexRebuilds"));
         counter("scrubbed_bytes", "Bytes read by the scrubber", detail("healing.scrubbedBytes"));
+    }
+
+    /** Only a voter that is ready and has an archive can say, so the others give no number. */
+    private void addArchive() {
+        archiveGauge(
+                "archive_lag_seconds",
+                "The age of the oldest commit that the archive is not known to have",
+                () -> figures.number("archive.lagMs") / 1000);
+        archiveGauge("archive_position", "The last position known to be in the archive", detail("archive.position"));
+        archiveGauge(
+                "archive_failing",
+                "Whether this voter's last attempt to list or extend the archive failed",
+                () -> figures.find("archive.failures") instanceof List<?> failures && !failures.isEmpty() ? 1 : 0);
+    }
+
+    private void archiveGauge(String name, String help, Supplier<Number> value) {
+        gauge(name, help, () -> figures.find("archive") == null ? Double.NaN : value.get());
     }
 
     private void addJvm() {

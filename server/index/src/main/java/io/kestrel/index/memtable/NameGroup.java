@@ -62,6 +62,13 @@ final class NameGroup {
         return typeCode;
     }
 
+    /** As {@link #addTo(Memtable, TypeCodes, int)} would. */
+    void assignCodes(TypeCodes typeCodes) {
+        for (int i = 0; i < size; i++) {
+            if (bytes[bounds[i]] == Name.TYPE) typeCodes.assign(bytes, bounds[i], bounds[i + 1] - bounds[i], hashes[i]);
+        }
+    }
+
     /** Once the group's types have their codes. */
     void addTo(BatchDigest digest) {
         for (int i = 0; i < size; i++) {

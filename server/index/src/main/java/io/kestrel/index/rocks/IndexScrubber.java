@@ -58,6 +58,16 @@ public final class IndexScrubber {
         });
     }
 
+    public static void requireSound(Path file) {
+        if (!file.toString().endsWith(".sst")) return;
+        NativeLibrary.load();
+        try {
+            SstCheck.verify(file.toString());
+        } catch (RocksDBException e) {
+            throw new DamagedIndexException(file + ": " + e.getMessage());
+        }
+    }
+
     public static List<String> damagedFilesIn(Path folder) {
         return damagedFilesIn(folder, () -> {});
     }

@@ -19,10 +19,9 @@ public final class BackupReader {
         String earlier = manifest.finishedAt() < 0
                 ? "No run has finished yet"
                 : "The last that finished reached position " + manifest.finishedAt();
-        throw new BackupException(
-                ("The backup in %s is unfinished: a run was interrupted, or is still going. %s. Run 'kestrel backup' again to finish it, "
-                                + "or take what has been saved with 'kestrel restore --through %d'.")
-                        .formatted(folder, earlier, manifest.saved().position()));
+        throw new BackupException(("The backup in %s is unfinished: a run was interrupted, or is still going. %s. "
+                        + "Take what has been saved with 'kestrel restore --through %d'.")
+                .formatted(folder, earlier, manifest.saved().position()));
     }
 
     /** Reads all that {@code manifest} promises. The last batch is vouched for only once this returns. */

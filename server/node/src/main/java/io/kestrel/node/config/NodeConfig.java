@@ -6,6 +6,7 @@ import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
  * @param peer who this node is and where it listens for its peers
  * @param consensus its data folder and its fellow voters
  * @param tree whether it is a read replica, and how many of those it feeds
+ * @param archive null if the cluster keeps none
  * @param clock stamps events. Nothing else depends on it.
  * @param onFatal hears of a failure after which this node cannot be trusted, and must stop it at once
  */
@@ -23,6 +25,7 @@ public record NodeConfig(
         ConsensusOptions consensus,
         TreeOptions tree,
         NodeSize size,
+        @Nullable ArchiveOptions archive,
         InstantSource clock,
         Consumer<Throwable> onFatal) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeConfig.class);
@@ -34,6 +37,7 @@ public record NodeConfig(
                 consensus,
                 TreeOptions.VOTER,
                 NodeSize.forThisProcess(),
+                null,
                 InstantSource.system(),
                 NodeConfig::halt);
     }
@@ -47,27 +51,31 @@ public record NodeConfig(
     }
 
     public NodeConfig withConsensus(ConsensusOptions options) {
-        return new NodeConfig(peer, options, tree, size, clock, onFatal);
+        return new NodeConfig(peer, options, tree, size, archive, clock, onFatal);
     }
 
     public NodeConfig withPeer(PeerOptions options) {
-        return new NodeConfig(options, consensus, tree, size, clock, onFatal);
+        return new NodeConfig(options, consensus, tree, size, archive, clock, onFatal);
     }
 
     public NodeConfig withTree(TreeOptions options) {
-        return new NodeConfig(peer, consensus, options, size, clock, onFatal);
+        return new NodeConfig(peer, consensus, options, size, archive, clock, onFatal);
     }
 
     public NodeConfig withSize(NodeSize newSize) {
-        return new NodeConfig(peer, consensus, tree, newSize, clock, onFatal);
+        return new NodeConfig(peer, consensus, tree, newSize, archive, clock, onFatal);
+    }
+
+    public NodeConfig withArchive(@Nullable ArchiveOptions options) {
+        return new NodeConfig(peer, consensus, tree, size, options, clock, onFatal);
     }
 
     public NodeConfig withClock(InstantSource newClock) {
-        return new NodeConfig(peer, consensus, tree, size, newClock, onFatal);
+        return new NodeConfig(peer, consensus, tree, size, archive, newClock, onFatal);
     }
 
     public NodeConfig withOnFatal(Consumer<Throwable> handler) {
-        return new NodeConfig(peer, consensus, tree, size, clock, handler);
+        return new NodeConfig(peer, consensus, tree, size, archive, clock, handler);
     }
 
     /** No shutdown hook runs: a polite stop would go on writing to a disk, or from a state, that has just failed. */

@@ -1,5 +1,6 @@
 package io.kestrel.node.copy;
 
+import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.io.Disk;
@@ -17,8 +18,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +71,7 @@ public final class FileCatchUp implements AutoCloseable {
     private final Consensus consensus;
     private final PeerNetwork network;
     private final ReadIndex readIndex;
+    private final @Nullable ObjectStore archive;
     private final Incidents incidents;
     private final BiConsumer<VerifiedSegments, @Nullable VerifiedIndex> restartWith;
     private final IndexCopy indexCopy;
@@ -91,6 +95,7 @@ public final class FileCatchUp implements AutoCloseable {
             Consensus consensus,
             PeerNetwork network,
             ReadIndex readIndex,
+            @Nullable ObjectStore archive,
             Incidents incidents,
             @Nullable VerifiedIndex verifiedIndex,
             BiConsumer<VerifiedSegments, @Nullable VerifiedIndex> restartWith) {
@@ -99,6 +104,7 @@ public final class FileCatchUp implements AutoCloseable {
         this.consensus = consensus;
         this.network = network;
         this.readIndex = readIndex;
+        this.archive = archive;
         this.incidents = incidents;
         this.verifiedIndex = verifiedIndex;
         this.restartWith = restartWith;
@@ -238,11 +244,25 @@ public final class FileCatchUp implements AutoCloseable {
     private Result tryEach(OtherVoters voters, Path staging, Consumer<CopyAttempt> onStep, Copy copy) {
         // A second voter must confirm whatever the first gives.
         if (voters.peers().size() < 2) return Result.FAILED;
-        for (CopySource source : voters.peers()) {
+        for (CopySource source : sourcesAmong(voters)) {
             Result result = attempt(source.id(), staging, onStep, attempt -> copy.from(source, attempt));
-            if (result != Result.FAILED) return result;
+            // The archive may lag, so only a voter can say that there is nothing to copy.
+            if (result == Result.COPIED || (result == Result.NEEDLESS && source instanceof CopyPeer)) return result;
         }
         return Result.FAILED;
+    }
+
+    /**
+     * A follower is usually nearer than the archive, which in turn spares the leader. Read replicas may come by the hundred, so
+     * they spare all voters.
+     */
+    private List<CopySource> sourcesAmong(OtherVoters voters) {
+        List<CopySource> sources = new ArrayList<>(voters.peers());
+        if (archive != null && consensus.history() instanceof UUID history)
+            sources.add(
+                    config.tree().isReadReplica() ? 0 : sources.size() - 1,
+                    new ArchiveSource(archive, history, voters));
+        return sources;
     }
 
     private Result attempt(String source, Path staging, Consumer<CopyAttempt> onStep, Work work) {

@@ -15,14 +15,14 @@ import java.util.regex.Pattern;
  *
  * @param endChecksum of its last bytes. It tells files of one name apart, so that a copy can resume. It proves nothing.
  */
-record ListedFile(String name, long bytes, int endChecksum) {
+public record ListedFile(String name, long bytes, int endChecksum) {
     /** In place of a checksum, if the name and the size say enough. */
     static final int ANY_END = 0;
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
     private static final int END_BYTES = 4096;
 
-    ListedFile {
+    public ListedFile {
         requireName(name);
         if (bytes < 0) throw new MalformedException("a file has " + bytes + " bytes");
     }
@@ -33,7 +33,7 @@ record ListedFile(String name, long bytes, int endChecksum) {
         return name;
     }
 
-    static ListedFile of(Path file) throws IOException {
+    public static ListedFile of(Path file) throws IOException {
         try (var channel = FileChannel.open(file)) {
             long size = channel.size();
             byte[] end = new byte[(int) Math.min(END_BYTES, size)];

@@ -72,11 +72,16 @@ public final class Loop implements AutoCloseable {
     /** Waits for the turn in progress, unless a dead disk holds it up. */
     @Override
     public void close() {
+        closeWithin(Duration.ofSeconds(5));
+    }
+
+    /** A turn that takes longer is left to end by itself. */
+    public void closeWithin(Duration limit) {
         closed = true;
         LockSupport.unpark(thread);
         if (!thread.isAlive() || thread.equals(Thread.currentThread())) return;
         try {
-            thread.join(Duration.ofSeconds(5));
+            thread.join(limit);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -138,8 +138,8 @@ public final class TortureCommand implements Callable<Integer> {
         if (replicas < 0 || replicas > 50) throw CommandFailure.invalid("--replicas must be from 0 to 50.");
         if (minutes < 0.01 || rate < 20)
             throw CommandFailure.invalid("--minutes must be at least 0.01, and --rate at least 20.");
-        if (faults.stream().allMatch(Fault::endsARound))
-            throw CommandFailure.invalid(faults + " only end a round. Add another fault.");
+        if (faults.stream().noneMatch(Fault::isDealt))
+            throw CommandFailure.invalid(faults + " only end a round, or accompany other faults. Add another fault.");
         if (secure && !connect.isEmpty())
             throw CommandFailure.invalid("--secure needs a cluster of the run's own. Leave out --connect.");
         var options = new TortureOptions(

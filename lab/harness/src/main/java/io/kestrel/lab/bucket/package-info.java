@@ -1,0 +1,2 @@
+/** A bucket that can be made to stall, fail and return damaged bytes. */
+package io.kestrel.lab.bucket;

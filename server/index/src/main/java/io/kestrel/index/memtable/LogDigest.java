@@ -1,0 +1,34 @@
+package io.kestrel.index.memtable;
+
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.RuleSet;
+
+/** The {@link ContentDigest} that an index of a log must have, computed without making one. */
+public final class LogDigest {
+    private final TypeCodes typeCodes = new TypeCodes();
+    private final BatchDigest batchDigest = new BatchDigest(typeCodes);
+    private final NameGroup names = new NameGroup();
+    private RuleSet rules = RuleSet.EMPTY;
+    private long sum;
+
+    /** Takes the log's batches in order, from the first. */
+    public void add(Batch batch) {
+        addAndClear(BatchNames.spell(batch, names, this::addAndClear));
+        sum += batchDigest.finish(batch);
+        for (ControlRecord record : batch.controlRecords()) rules = record.applyTo(rules);
+    }
+
+    public long value() {
+        return sum + ContentDigest.ofRules(rules);
+    }
+
+    private NameGroup addAndClear(NameGroup group) {
+        group.assignCodes(typeCodes);
+        batchDigest.add(group);
+        group.clear();
+        return group;
+    }
+}

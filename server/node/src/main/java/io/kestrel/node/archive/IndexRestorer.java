@@ -1,0 +1,65 @@
+package io.kestrel.node.archive;
+
+import io.kestrel.archive.ArchivedIndex;
+import io.kestrel.archive.ArchivedIndexes;
+import io.kestrel.index.ContentCheck;
+import io.kestrel.index.EventIndex;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.Disk;
+import io.kestrel.node.config.NodeSize;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Gives a restored log the newest checkpoint of the index that lies within it. One missing posting would sell a seat twice, so
+ * the archive is not believed: the checkpoint's contents must have the digest that is computed here, from the restored batches.
+ */
+public final class IndexRestorer {
+    private final ArchivedIndexes indexes;
+    private final List<ArchivedIndex> checkpoints;
+    private final LogDigest digest = new LogDigest();
+    private final Map<ChainHead, Long> digests = new HashMap<>();
+    private int nextCheckpoint;
+
+    public IndexRestorer(ArchivedIndexes indexes) throws IOException {
+        this.indexes = indexes;
+        checkpoints = indexes.list();
+    }
+
+    /** Takes the log's batches in order, from the first. */
+    public void add(Batch batch) {
+        while (nextCheckpoint < checkpoints.size()
+                && checkpoints.get(nextCheckpoint).end().position() < batch.lastPosition()) nextCheckpoint++;
+        if (nextCheckpoint == checkpoints.size()) return;
+        digest.add(batch);
+        if (checkpoints.get(nextCheckpoint).end().position() == batch.lastPosition()
+                && checkpoints.stream().anyMatch(checkpoint -> checkpoint.end().equals(batch.head())))
+            digests.put(batch.head(), digest.value());
+    }
+
+    /** Returns the position that the folder's index reaches: 0 if no checkpoint would do. */
+    public long installIn(Path dataFolder, Consumer<String> warn) throws IOException {
+        Path staging = dataFolder.toAbsolutePath().resolve("index.incoming");
+        for (ArchivedIndex checkpoint : checkpoints.reversed()) {
+            if (!(digests.get(checkpoint.end()) instanceof Long expected)) continue;
+            try {
+                indexes.download(checkpoint, staging);
+                ContentCheck.require(staging, NodeSize.forThisProcess().index(), checkpoint.end(), expected, () -> {});
+                EventIndex.replace(staging.resolveSibling("index"), staging);
+                return checkpoint.end().position();
+            } catch (IOException | DamagedIndexException failure) {
+                warn.accept("The index checkpoint at position %,d is not used: %s"
+                        .formatted(checkpoint.end().position(), ArchiveHealth.explain(failure)));
+                Disk.deleteTree(staging);
+            }
+        }
+        return 0;
+    }
+}

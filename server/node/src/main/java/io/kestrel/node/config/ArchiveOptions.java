@@ -1,0 +1,15 @@
+package io.kestrel.node.config;
+
+import io.kestrel.archive.store.ArchiveLocation;
+import java.time.Duration;
+
+/**
+ * Where the cluster keeps its archive. Voters write it, and any node may catch up from it.
+ *
+ * @param interval between uploads of what is new in the log
+ * @param checkpointInterval between uploads of the index
+ */
+public record ArchiveOptions(ArchiveLocation location, Duration interval, Duration checkpointInterval) {
+    public static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(5);
+    public static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofHours(1);
+}
