@@ -3,10 +3,6 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.lab.net.FaultyNetwork;
-import io.kestrel.lab.net.Link;
-import io.kestrel.cli.local.NodeSpec;
-import io.kestrel.cli.local.FreePorts;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.archive.Archive;
 import io.kestrel.archive.ArchivedIndex;
@@ -14,7 +10,9 @@ import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
@@ -22,6 +20,8 @@ import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.lab.bucket.FaultyBucket;
 import io.kestrel.lab.bucket.FaultyBucket.Trouble;
 import io.kestrel.lab.bucket.TestCredentials;
+import io.kestrel.lab.net.FaultyNetwork;
+import io.kestrel.lab.net.Link;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -271,13 +271,12 @@ class ArchiveTest extends RealProcessTest {
 
         bucket.suffer(Trouble.DAMAGES, 5);
         FaultyNetwork.Trouble slow = emptyBehindASlowLink(replica, network);
-        await("the index", () -> replica.output().contains("The copied index is in use"));
+        await("the segments", () -> replica.output().contains("The copied segments are in the log"));
         slow.mend();
         replica.awaitReady();
         assertThat(replica.output())
-                .contains("Copying the log of the archive", "The copied segments are in the log")
-                .contains("Copying the index of the archive")
-                .doesNotContain("Copying the log of n");
+                .contains("Copying the log of the archive", "Copying the index of the archive")
+                .doesNotContain("Copying the log of n", "is not used");
         assertThat(at(replica)
                         .read(Selection.count(Query.tagged("wall:7")), Consistency.FRESH)
                         .first()
