@@ -1,2 +1,2 @@
-/** A copy of the committed batches in a folder of plain files, which can be added to, checked and read back. */
+/** Reads a backup from before there were archives: the committed batches, in a folder of plain files. */
 package io.kestrel.log.backup;
