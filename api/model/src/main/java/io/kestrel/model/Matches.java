@@ -6,7 +6,8 @@ import java.util.List;
  * What one {@link Selection} found.
  *
  * @param count the number of matches if only that was asked for, and otherwise the number of {@code events}
- * @param truncated more events match than were returned, so the read's head is no safe {@code after}
+ * @param truncated more events match than were returned. The read's head is then a safe {@code after} only for a decision
+ *     that the rest cannot change, such as one on the latest event.
  */
 public record Matches(List<StoredEvent> events, long count, boolean truncated) {
     public Matches {

@@ -50,6 +50,30 @@ class HttpAppendTest extends GatewayTest {
     }
 
     @Test
+    void dataMayBeAnObjectOrAList() {
+        String data = "{'price':80.10,'id':123456789012345678901234567890,'to':['é\\n',null,true,{}],'a':1e400}";
+        assertThat(append(SALE.replace("'…'", data.replace(",", " ,\n ").replace("é", "\\u00e9")))
+                        .status())
+                .isEqualTo(200);
+        assertThat(append(SALE.replace("'…'", data)).json().get("duplicate").asBoolean())
+                .isTrue();
+
+        Answer rival = append(SALE.replace("'order-17'", "'order-18','wantsMissed':true"));
+        assertThat(rival.json().at("/missed/events/0/data").asText()).isEqualTo(data.replace('\'', '"'));
+        assertThat(append("{'events':[{'data':[],'type':'A'}]}").status()).isEqualTo(200);
+    }
+
+    @Test
+    void structuredDataIsReadAsStrictlyAsTheRest() {
+        for (String bad : new String[] {"{'a':1,'a':2}", "{'\\udc00':1}", "['\\udc00']", "[1,]", "[[1]"})
+            assertThat(append(SALE.replace("'…'", bad)).status()).as(bad).isEqualTo(400);
+        String tooLong = "[" + "'xxxxxxxxxxxxx',".repeat(Limits.DATA_BYTES / 16) + "1]";
+        String tooDeep = "[".repeat(100_000) + "]".repeat(100_000);
+        for (String large : new String[] {tooLong, tooDeep})
+            assertThat(append(SALE.replace("'…'", large)).status()).isEqualTo(413);
+    }
+
+    @Test
     void appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread() {
         int carriers = Runtime.getRuntime().availableProcessors();
         var busy = new AtomicInteger();
@@ -200,7 +224,7 @@ class HttpAppendTest extends GatewayTest {
                 "{'events':[{'type':'A','tags':['a','']}]}",
                 "{'events':[{'type':'A','tags':['a','\\ud800']}]}");
         assertMalformed(
-                "events[0].data", "{'events':[{'type':'A','data':{}}]}", "{'events':[{'type':'A','data':'\\udc00'}]}");
+                "events[0].data", "{'events':[{'type':'A','data':80}]}", "{'events':[{'type':'A','data':'\\udc00'}]}");
         assertMalformed(
                 "events[0].dataBase64",
                 "{'events':[{'type':'A','dataBase64':'!'}]}",

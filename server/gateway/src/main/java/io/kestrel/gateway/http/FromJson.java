@@ -96,7 +96,7 @@ final class FromJson {
                 case "metadata" -> metadata = in.stringMap(Limits.METADATA_ENTRIES);
                 default -> {
                     if (data != null) throw in.malformed("cannot be given twice; use either data or dataBase64");
-                    data = field.equals("data") ? Data.of(in.string()) : base64(in);
+                    data = field.equals("data") ? Data.of(in.stringOrJson(Limits.DATA_BYTES)) : base64(in);
                 }
             }
         }

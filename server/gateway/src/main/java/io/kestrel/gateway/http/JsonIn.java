@@ -1,6 +1,7 @@
 package io.kestrel.gateway.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
@@ -14,6 +15,7 @@ import io.kestrel.model.Position;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -28,13 +30,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A strict cursor over a JSON request. It reads only what its caller expects next, so nothing is coerced or skipped and
- * no nesting goes deeper than the schema. Every fault becomes an {@link InvalidRequestException} that names the field.
+ * only an event's data nests deeper than the schema. Every fault becomes an {@link InvalidRequestException} that names the field.
  * A field that is {@code null} counts as absent.
  */
 final class JsonIn {
     private static final int MOST_TOKENS =
             Limits.EVENTS_PER_APPEND * (Limits.TAGS_PER_EVENT + 2 * Limits.METADATA_ENTRIES + 32);
     private static final int LONGEST_ECHO = 200;
+    private static final String LONE_SURROGATE = "holds half of a surrogate pair; send valid Unicode";
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
@@ -119,11 +122,38 @@ final class JsonIn {
         expect(JsonToken.VALUE_STRING, "a string");
         try {
             String text = parser.getText();
-            if (hasLoneSurrogate(text)) throw malformed("holds half of a surrogate pair; send valid Unicode");
+            if (hasLoneSurrogate(text)) throw malformed(LONE_SURROGATE);
             return text;
         } catch (IOException e) {
             throw unreadable(e);
         }
+    }
+
+    /** A string's content, or an object or a list as compact JSON. Numbers keep their spelling, so none loses a digit. */
+    String stringOrJson(int mostChars) {
+        if (parser.currentToken() == JsonToken.VALUE_STRING) return string();
+        if (!parser.isExpectedStartObjectToken()) expect(JsonToken.START_ARRAY, "a string, an object or a list");
+        String field = path();
+        var text = new StringWriter();
+        try (JsonGenerator copy = FACTORY.createGenerator(text)) {
+            copyToken(copy);
+            while (!copy.getOutputContext().inRoot()) {
+                advance();
+                copyToken(copy);
+                if (text.getBuffer().length() > mostChars)
+                    throw InvalidRequestException.tooLarge(field, "is over " + mostChars + " bytes; make it smaller");
+            }
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+        String json = text.toString();
+        if (hasLoneSurrogate(json)) throw malformed(LONE_SURROGATE);
+        return json;
+    }
+
+    private void copyToken(JsonGenerator copy) throws IOException {
+        if (parser.currentToken().isNumeric()) copy.writeNumber(parser.getText());
+        else copy.copyCurrentEvent(parser);
     }
 
     long wholeNumber() {

@@ -391,7 +391,7 @@ components:
       properties:
         type: {$ref: "#/components/schemas/Name"}
         tags: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Name"}}
-        data: {type: string, description: At most 1 MiB.}
+        data: {type: [string, object, array], description: "At most 1 MiB. An object or a list is stored as compact JSON, and comes back as a string."}
         dataBase64: {type: string, contentEncoding: base64, description: "Instead of `data`, for bytes that are not UTF-8."}
         id: {type: string, format: uuid}
         metadata: {type: object, maxProperties: 64, additionalProperties: {type: string}}
@@ -501,7 +501,7 @@ components:
       type: object
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/StoredEvent"}}
-        truncated: {type: boolean, description: "More events match, so `head` is no safe `after`."}
+        truncated: {type: boolean, description: "More events match. `head` is then a safe `after` only for a decision that the rest cannot change, such as one on the latest event."}
         count: {type: integer, format: int64}
         head: {$ref: "#/components/schemas/Position"}
     Failure:

@@ -38,6 +38,15 @@ class JsonSizeEstimatorTest {
                 .isInstanceOf(InvalidRequestException.class);
     }
 
+    @Test
+    void namesInsideStructuredDataAreNotTakenForFields() {
+        String data = "{\"events\":[" + "{},".repeat(Limits.EVENTS_PER_APPEND) + "{}]}";
+        byte[] legal = utf8("{\"events\":[{\"type\":\"A\",\"data\":" + data + "}]}");
+        Limits.validate(JsonIn.parse("body", legal, FromJson::append));
+
+        assertThat(verdict(legal)).isInstanceOf(UnavailableException.class);
+    }
+
     private static byte[] appendOf(int bytes) {
         int rest = bytes - AWKWARD_BYTES - 7 * Limits.DATA_BYTES;
         return utf8("{\"events\":[" + (event(Limits.DATA_BYTES) + ",").repeat(7) + AWKWARD + "," + event(rest)
