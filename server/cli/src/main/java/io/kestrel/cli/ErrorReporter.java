@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.StartupException;
@@ -22,6 +23,16 @@ final class ErrorReporter implements CommandLine.IParameterExceptionHandler, Com
         UnmatchedArgumentException.printSuggestions(problem, err);
         err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
         return ExitCode.INVALID;
+    }
+
+    /** For a command that has got no answer from its cluster. */
+    void explainConnection(CommandLine kestrel) {
+        CommandLine command = kestrel.getParseResult().asCommandLineList().getLast();
+        for (CommandLine.Model.CommandSpec mixin :
+                command.getCommandSpec().mixins().values()) {
+            if (mixin.userObject() instanceof ConnectOptions connection)
+                connection.problems().forEach(command.getErr()::println);
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.kestrel.cli.backup.RestoreCommand;
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.importing.ImportCommand;
 import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AbandonCommand;
@@ -111,8 +112,9 @@ public final class Main {
     }
 
     private static int execute(CommandLine kestrel, String[] arguments) {
+        if (!EnvironmentCheck.passes(System.getenv().keySet(), kestrel.getErr())) return ExitCode.INVALID;
         var errors = new ErrorReporter();
-        return kestrel.registerConverter(Address.class, Address::parse)
+        int exitCode = kestrel.registerConverter(Address.class, Address::parse)
                 .registerConverter(ArchiveLocation.class, Main::archiveLocation)
                 .registerConverter(Path.class, Main::localPath)
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -121,6 +123,8 @@ public final class Main {
                 .setParameterExceptionHandler(errors)
                 .setExecutionExceptionHandler(errors)
                 .execute(arguments);
+        if (exitCode == ExitCode.UNAVAILABLE || exitCode == ExitCode.UNKNOWN) errors.explainConnection(kestrel);
+        return exitCode;
     }
 
     /** Any other exception would be printed with the text, which may hold a secret by mistake. */

@@ -7,6 +7,7 @@ import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.node.KestrelNode;
 import io.kestrel.node.config.NodeConfig;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -15,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 
 @Command(
         name = "node",
@@ -57,6 +59,13 @@ public final class NodeCommand implements Runnable {
     /** For programs that run a node on their own file system, clock or sizes. */
     public NodeCommand(UnaryOperator<NodeConfig> adjust) {
         this.adjust = adjust;
+    }
+
+    /** The environment variables that stand for its options. */
+    public static List<String> variables() {
+        return CommandSpec.forAnnotatedObject(new NodeCommand()).options().stream()
+                .map(NodeSettings::variable)
+                .toList();
     }
 
     @Override

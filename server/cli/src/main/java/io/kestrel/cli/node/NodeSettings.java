@@ -64,7 +64,7 @@ final class NodeSettings implements IDefaultValueProvider {
         return option.longestName().substring("--".length());
     }
 
-    private static String variable(OptionSpec option) {
+    static String variable(OptionSpec option) {
         return "KESTREL_" + key(option).toUpperCase(Locale.ROOT).replace('-', '_');
     }
 }

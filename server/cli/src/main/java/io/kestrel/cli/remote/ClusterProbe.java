@@ -42,7 +42,7 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers) {
             throw new CommandFailure(
                     ExitCode.UNAVAILABLE,
                     "No node answers at " + String.join(", ", answers.keySet())
-                            + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect. One that uses TLS needs --ca, and must be named as in its certificate.");
+                            + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect.");
         }
         return survey;
     }

@@ -3,6 +3,7 @@ package io.kestrel.cli.remote;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -47,12 +49,21 @@ public final class ConnectOptions {
 
     /** For a cluster that 'up' started, its own admin's. */
     public Credentials credentials() {
-        Path local = dir != null || given != null ? dir : Path.of(UpCommand.DEFAULT_DIR);
-        return Optional.ofNullable(local)
-                .filter(folder -> Files.exists(folder.resolve(ClusterFile.NAME)))
-                .flatMap(folder -> ClusterFile.readFrom(folder).flatMap(file -> file.secretsIn(folder)))
+        return ownSecrets()
                 .map(own -> security.credentials(addresses(), own.authority(), own.secretFile(Grant.ADMIN)))
                 .orElseGet(() -> security.credentials(addresses()));
+    }
+
+    /** What is wrong with the way to each address, if anything. It connects to find out, which can take three seconds. */
+    public List<String> problems() {
+        Path authority = security.authority != null
+                ? security.authority
+                : ownSecrets().map(Secrets::authority).orElse(null);
+        List<CompletableFuture<Optional<String>>> probes = addresses().stream()
+                .map(address -> new ConnectionDiagnosis(Address.parse(address), authority))
+                .map(diagnosis -> CompletableFuture.supplyAsync(diagnosis::problem, Thread::startVirtualThread))
+                .toList();
+        return probes.stream().flatMap(probe -> probe.join().stream()).toList();
     }
 
     public List<String> addresses() {
@@ -97,6 +108,13 @@ public final class ConnectOptions {
                     "No answer from " + String.join(", ", addresses()) + ". The last try ended with: " + e.getMessage(),
                     e.retryAfter());
         }
+    }
+
+    private Optional<Secrets> ownSecrets() {
+        Path local = dir != null || given != null ? dir : Path.of(UpCommand.DEFAULT_DIR);
+        return Optional.ofNullable(local)
+                .filter(folder -> Files.exists(folder.resolve(ClusterFile.NAME)))
+                .flatMap(folder -> ClusterFile.readFrom(folder).flatMap(file -> file.secretsIn(folder)));
     }
 
     private static Optional<List<String>> addressesIn(Path dir) {
