@@ -1,0 +1,33 @@
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { Cluster, Node } from "./cluster.js";
+import type { Method } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+
+const FIRST_TIMEOUT_MILLIS = 2_000;
+const REVIEW_MILLIS = 200;
+
+/**
+ * Sends a request once. It is given up as soon as a better node is known, as when the leader has frozen and another is
+ * elected. Otherwise each retry may take twice as long as the last, so that a costly request gets its time in the end.
+ */
+export async function attempt<I extends DescMessage, O extends DescMessage>(
+  cluster: Cluster,
+  node: Node,
+  method: Method<I, O>,
+  request: MessageInitShape<I>,
+  { deadline, failures, avoided }: { deadline: Deadline; failures: number; avoided?: Node },
+): Promise<MessageShape<O>> {
+  const timeout = Math.min(deadline.remaining, FIRST_TIMEOUT_MILLIS * 2 ** Math.min(failures, 4));
+  const call = node.connection.unary(method, request, cluster.headers(), timeout);
+  const stopListening = deadline.onAbort(call.cancel);
+  const review = setInterval(() => {
+    cluster.refresh(true);
+    if (deadline.passed || cluster.isOutranked(node, avoided)) call.cancel();
+  }, REVIEW_MILLIS);
+  try {
+    return await call.reply;
+  } finally {
+    clearInterval(review);
+    stopListening();
+  }
+}

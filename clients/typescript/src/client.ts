@@ -1,0 +1,195 @@
+import { credentials } from "@grpc/grpc-js";
+import { setMaxListeners } from "node:events";
+import { Cluster } from "./cluster.js";
+import { Deadline } from "./deadline.js";
+import { Decision, type Logic, type Outcome } from "./decide.js";
+import * as decode from "./decode.js";
+import * as encode from "./encode.js";
+import { InvalidError, UnavailableError } from "./errors.js";
+import type { Facts } from "./facts.js";
+import { Store } from "./generated/kestrel/v1/store_pb.js";
+import type * as model from "./model.js";
+import { ask, read } from "./read.js";
+import { scan, subscribe } from "./stream.js";
+import { abandon, append } from "./write.js";
+
+export interface KestrelOptions {
+  /** How long each call keeps trying, in milliseconds. The default is 10,000. */
+  timeout?: number;
+  /** `true` trusts Node's own authorities. `ca` is the content of the cluster's ca.pem. */
+  tls?: boolean | { ca: string | Uint8Array };
+  /** A function is asked for each request, so that a token can be replaced without a restart. */
+  token?: string | (() => string);
+  /** The history that stored positions belong to. Without it, the first one that the client meets is pinned. */
+  history?: string;
+}
+
+const CALL = ["timeout", "signal"] as const;
+const COUNT = [...CALL, "consistency", "after", "before"] as const;
+const READ = [...COUNT, "backwards", "limit"] as const;
+
+/**
+ * A client of one cluster. One is enough for a process. It connects when it is first used.
+ *
+ * A write resolves with its answer, whatever that is, so look at its `kind`. A read that fails rejects.
+ */
+export class Kestrel {
+  readonly #cluster: Cluster;
+  readonly #timeout: number;
+  readonly #closing = new AbortController();
+
+  /** @param addresses the gRPC `host:port` of any node. Give several if that one may be down at the start. */
+  constructor(addresses: string | readonly string[], options: KestrelOptions = {}) {
+    encode.checkFields("options", options, ["timeout", "tls", "token", "history"]);
+    const { timeout = 10_000, tls = false, token, history } = options;
+    const seeds = encode.listOf(addresses).flatMap((list) => list.split(",").map((address) => address.trim()));
+    if (seeds.length === 0 || !seeds.every((address) => /^[^/]+:\d+$/.test(address))) {
+      throw new TypeError("give each address as host:port");
+    }
+    if (token !== undefined && !tls) throw new TypeError("the token would cross the network in the clear; set tls");
+    const ca = typeof tls === "object" ? Buffer.from(encode.checkFields("tls", tls, ["ca"]).ca) : null;
+    const transport = tls ? credentials.createSsl(ca) : credentials.createInsecure();
+    const supplier = typeof token === "string" ? () => token : token;
+    this.#cluster = new Cluster(seeds, transport, supplier, history?.toLowerCase());
+    this.#timeout = timeout;
+    setMaxListeners(0, this.#closing.signal);
+  }
+
+  /** The pinned history. Store it beside any position that you store. */
+  get history(): string | undefined {
+    return this.#cluster.history;
+  }
+
+  /** The furthest position that this client has written or read. Another process can read `{ atLeast }` that. */
+  get lastSeen(): number {
+    return Number(this.#cluster.lastSeen);
+  }
+
+  /** Appends the events together or not at all, and resends them with the same key until the answer is final. */
+  async append(
+    events: model.NewEvent | readonly model.NewEvent[],
+    options: model.AppendOptions = {},
+  ): Promise<model.AppendResult> {
+    encode.checkFields("options", options, [...CALL, "condition", "limits", "key"]);
+    const { condition = [], limits = [], key = encode.newKey() } = options;
+    const request = {
+      key: encode.key(key),
+      events: encode.listOf(events).map(encode.event),
+      condition: encode.listOf(condition).map(encode.clause),
+      limits: limits.map(encode.limit),
+    };
+    return append(this.#cluster, request, this.#deadline(options));
+  }
+
+  /**
+   * Reads the facts, runs the logic, and appends its events on the condition that the facts still hold. After a conflict
+   * it starts again. With a `key`, the decision has one outcome wherever it is repeated, and a "no" closes that key.
+   */
+  async decide<F extends Facts, const R = never>(
+    facts: F,
+    logic: Logic<F, R>,
+    options: model.CallOptions & { key?: string } = {},
+  ): Promise<Outcome<R>> {
+    encode.checkFields("options", options, [...CALL, "key"]);
+    return new Decision(this.#cluster, facts, logic, options.key, this.#deadline(options)).run();
+  }
+
+  /** Closes a key, which cancels an append whose answer was `unknown`, or reports that it has committed. */
+  async abandon(key: string, options: model.CallOptions = {}): Promise<model.AbandonResult> {
+    encode.checkFields("options", options, CALL);
+    return abandon(this.#cluster, encode.key(key), this.#deadline(options));
+  }
+
+  async lookUp(key: string, options: model.ConsistencyOptions = {}): Promise<model.KeyState> {
+    encode.checkFields("options", options, [...CALL, "consistency"]);
+    const request = { key: encode.key(key), atLeast: this.#atLeast(options) };
+    const { head, committed, declined } = await ask(
+      this.#cluster,
+      Store.method.lookUp,
+      request,
+      this.#deadline(options),
+    );
+    this.#cluster.see(head);
+    if (committed) return decode.committed(key, committed);
+    return declined ? decode.declined(key, declined) : { kind: "open", key };
+  }
+
+  /** Every match, as of one head. For more than fits in memory, use `scan`. */
+  async read(query: model.Query, options: model.ReadOptions = {}): Promise<model.ReadResult> {
+    const selection = encode.selection(query, encode.checkFields("options", options, READ));
+    const { head, matches } = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options));
+    return { events: matches[0]!.events.map(decode.event), head: Number(head), truncated: matches[0]!.truncated };
+  }
+
+  async count(query: model.Query, options: model.CountOptions = {}): Promise<{ count: number; head: number }> {
+    const selection = encode.counting(encode.selection(query, encode.checkFields("options", options, COUNT)));
+    const { head, matches } = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options));
+    return { count: Number(matches[0]!.count), head: Number(head) };
+  }
+
+  /** A read of any length, as of one head, fetched as it is iterated. The timeout bounds the wait for each page. */
+  async *scan(query: model.Query, options: model.ReadOptions = {}): AsyncGenerator<model.StoredEvent, void> {
+    const selection = encode.selection(query, encode.checkFields("options", options, READ));
+    for await (const page of scan(this.#cluster, selection, this.#atLeast(options), () => this.#deadline(options))) {
+      for (const event of page) {
+        options.signal?.throwIfAborted();
+        yield decode.event(event);
+      }
+    }
+  }
+
+  /**
+   * History and then live events, in order, with no gap and no duplicate, from whichever node is up. It ends when you
+   * leave the loop or close the client. It throws if it cannot begin; after that it outlasts any outage.
+   */
+  async *subscribe(query: model.Query, options: model.SubscribeOptions = {}): AsyncGenerator<model.StoredEvent, void> {
+    for await (const { events } of this.subscribeInBatches(query, options)) {
+      for (const event of events) {
+        options.signal?.throwIfAborted();
+        yield event;
+      }
+    }
+  }
+
+  /** Like `subscribe`, for a view that commits many events at once, or that stores its progress when nothing matches. */
+  async *subscribeInBatches(
+    query: model.Query,
+    options: model.SubscribeOptions = {},
+  ): AsyncGenerator<model.Batch, void> {
+    const { after = 0, signal, onRetry } = encode.checkFields("options", options, ["after", "signal", "onRetry"]);
+    const matching = encode.query(query);
+    const start = encode.wholeNumber("after", after);
+    const deadline = () => this.#deadline({ signal });
+    try {
+      // Otherwise a wrong address or a position beyond the head would look like a quiet log.
+      const atLeast = start <= this.#cluster.lastSeen ? 0n : undefined;
+      const { head } = await read(this.#cluster, [], atLeast, deadline());
+      if (atLeast === undefined && start > head) {
+        throw new InvalidError("BEYOND_HEAD", "after", `after: ${after} is beyond the end of the log, at ${head}`);
+      }
+      for await (const { events, through } of subscribe(this.#cluster, matching, start, deadline, onRetry)) {
+        yield { events: events.map(decode.event), through: Number(through) };
+      }
+    } catch (error) {
+      if (!this.#closing.signal.aborted || error !== this.#closing.signal.reason) throw error;
+    }
+  }
+
+  /** Ends subscriptions, and ends calls as if their time had run out. */
+  close(): void {
+    this.#closing.abort(new UnavailableError("the client is closed"));
+    this.#cluster.close();
+  }
+
+  #deadline({ timeout = this.#timeout, signal }: model.CallOptions): Deadline {
+    return new Deadline(timeout, signal, this.#closing.signal);
+  }
+
+  /** Undefined asks for a fresh read. No read goes back behind what this client has seen. */
+  #atLeast({ consistency = "fresh" }: model.ConsistencyOptions): bigint | undefined {
+    if (consistency === "fresh") return undefined;
+    if (consistency === "any") return this.#cluster.lastSeen;
+    const wanted = encode.wholeNumber("consistency.atLeast", consistency.atLeast);
+    return wanted > this.#cluster.lastSeen ? wanted : this.#cluster.lastSeen;
+  }
+}

@@ -1,0 +1,92 @@
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import type { DescMessage, DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import * as grpc from "@grpc/grpc-js";
+import * as decode from "./decode.js";
+import type { InvalidError } from "./errors.js";
+import { InvalidSchema, RefusedSchema, type Refused } from "./generated/kestrel/v1/store_pb.js";
+
+export type Method<I extends DescMessage, O extends DescMessage> = DescMethod & { input: I; output: O };
+
+const CHANNEL_OPTIONS: grpc.ChannelOptions = {
+  // Every attempt must be one that the client has counted.
+  "grpc.enable_retries": 0,
+  "grpc.service_config_disable_resolution": 1,
+  "grpc.use_local_subchannel_pool": 1,
+  "grpc.max_receive_message_length": 32 << 20,
+  "grpc.initial_reconnect_backoff_ms": 50,
+  "grpc.max_reconnect_backoff_ms": 750,
+  "grpc.dns_min_time_between_resolutions_ms": 1_000,
+  // Replaces a connection whose other end has vanished without closing it.
+  "grpc.keepalive_time_ms": 10_000,
+  "grpc.keepalive_timeout_ms": 10_000,
+};
+
+/** One attempt at a time, on the gRPC channel to one node. It keeps the process alive only while a call is open. */
+export class Connection {
+  readonly #client: grpc.Client;
+
+  constructor(address: string, credentials: grpc.ChannelCredentials) {
+    this.#client = new grpc.Client(address, credentials, CHANNEL_OPTIONS);
+  }
+
+  get connected(): boolean {
+    return this.#client.getChannel().getConnectivityState(false) === grpc.connectivityState.READY;
+  }
+
+  unary<I extends DescMessage, O extends DescMessage>(
+    method: Method<I, O>,
+    request: MessageInitShape<I>,
+    headers: grpc.Metadata,
+    timeout: number,
+  ): { reply: Promise<MessageShape<O>>; cancel(): void } {
+    let call: grpc.ClientUnaryCall | undefined;
+    const reply = new Promise<MessageShape<O>>((resolve, reject) => {
+      const options = { deadline: Date.now() + Math.ceil(timeout) };
+      call = this.#client.makeUnaryRequest(...describe(method), request, headers, options, (error, value) =>
+        error ? reject(error) : resolve(value!),
+      );
+    });
+    return { reply, cancel: () => call?.cancel() };
+  }
+
+  stream<I extends DescMessage, O extends DescMessage>(
+    method: Method<I, O>,
+    request: MessageInitShape<I>,
+    headers: grpc.Metadata,
+  ): grpc.ClientReadableStream<MessageShape<O>> {
+    return this.#client.makeServerStreamRequest(...describe(method), request, headers);
+  }
+
+  close(): void {
+    this.#client.close();
+  }
+}
+
+function describe<I extends DescMessage, O extends DescMessage>(method: Method<I, O>) {
+  return [
+    `/${method.parent.typeName}/${method.name}`,
+    (request: MessageInitShape<I>) => Buffer.from(toBinary<I>(method.input, create<I>(method.input, request))),
+    (reply: Buffer) => fromBinary<O>(method.output, reply),
+  ] as const;
+}
+
+/** Why a call failed. A node that ended it on purpose says why in the trailers. */
+export function explain(error: unknown): { message: string; invalid?: InvalidError; refused?: Refused } {
+  const { details, metadata } = error as Partial<grpc.ServiceError>;
+  const invalid = trailer(metadata, InvalidSchema);
+  return {
+    message: details || String(error),
+    invalid: invalid && decode.invalid(invalid),
+    refused: trailer(metadata, RefusedSchema),
+  };
+}
+
+function trailer<T extends DescMessage>(trailers: grpc.Metadata | undefined, type: T): MessageShape<T> | undefined {
+  try {
+    const [bytes] = trailers?.get(`${type.typeName}-bin`) ?? [];
+    return bytes instanceof Buffer ? fromBinary(type, bytes) : undefined;
+  } catch {
+    // The call has failed in any case, and one that cannot be explained counts as unanswered.
+    return undefined;
+  }
+}

@@ -1,0 +1,62 @@
+import { InvalidError } from "./errors.js";
+import * as wire from "./generated/kestrel/v1/store_pb.js";
+import type { Committed, Declined, InvalidCode, StoredEvent } from "./model.js";
+
+const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
+
+class ReceivedEvent implements StoredEvent {
+  readonly position: number;
+  readonly timestamp: Date;
+  readonly type: string;
+  readonly tags: string[];
+  readonly data: Uint8Array;
+  readonly id?: string;
+  readonly metadata: Record<string, string>;
+
+  constructor(stored: wire.StoredEvent) {
+    const event = stored.event!;
+    this.position = Number(stored.position);
+    this.timestamp = new Date(Number(stored.timestampMillis));
+    this.type = event.type;
+    this.tags = event.tags;
+    this.data = event.data;
+    this.id = event.id || undefined;
+    this.metadata = event.metadata;
+  }
+
+  text(): string {
+    return utf8.decode(this.data);
+  }
+
+  json<T>(): T {
+    return JSON.parse(this.text());
+  }
+}
+
+export function event(stored: wire.StoredEvent): StoredEvent {
+  return new ReceivedEvent(stored);
+}
+
+export function committed(key: string, { first, last, duplicate }: wire.Committed): Committed {
+  return { kind: "committed", key, first: Number(first), last: Number(last), duplicate };
+}
+
+export function declined(key: string, answer: wire.Declined): Declined {
+  const common = {
+    kind: "declined" as const,
+    key,
+    tag: answer.tag,
+    balance: Number(answer.balance),
+    atMost: Number(answer.atMost),
+    position: Number(answer.position),
+    duplicate: answer.duplicate,
+  };
+  if (answer.reason.case === "limit") return { ...common, by: "limit", limit: answer.reason.value };
+  if (answer.reason.case === "rule") return { ...common, by: "rule", rule: answer.reason.value };
+  return { ...common, by: "abandoned" };
+}
+
+export function invalid({ kind, field, message }: wire.Invalid): InvalidError {
+  const code = (wire.Invalid_Kind[kind] ?? "MALFORMED") as InvalidCode;
+  return new InvalidError(code, field, `${field}: ${message}`);
+}

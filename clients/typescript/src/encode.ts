@@ -1,0 +1,115 @@
+// Types are gone at run time, and a misspelt `condition` must not become an unconditional append. So everything that a
+// caller passes is checked here, and a mistake is a TypeError before anything is sent.
+import { create } from "@bufbuild/protobuf";
+import { randomUUID } from "node:crypto";
+import * as wire from "./generated/kestrel/v1/store_pb.js";
+import type { Clause, Limit, NewEvent, Query, ReadOptions } from "./model.js";
+
+/** A Map or a Promise has no fields, and would pass for an empty object. */
+export function plain<T extends object>(name: string, value: T): T {
+  if (Object.prototype.toString.call(value) !== "[object Object]")
+    throw new TypeError(`${name} must be a plain object`);
+  return value;
+}
+
+export function checkFields<T extends object>(name: string, value: T, known: readonly (keyof T & string)[]): T {
+  const stray = Object.keys(plain(name, value)).find((field) => !(known as readonly string[]).includes(field));
+  if (stray !== undefined) throw new TypeError(`${name} has no field "${stray}"; use ${known.join(", ")}`);
+  return value;
+}
+
+/** Encoding would turn half a surrogate pair into U+FFFD, and so two different keys or tags into one. */
+function text(name: string, value: string): string {
+  if (typeof value !== "string" || !value.isWellFormed()) throw new TypeError(`${name} must be a valid Unicode string`);
+  return value;
+}
+
+function texts(name: string, values: readonly string[] = []): string[] {
+  if (!Array.isArray(values)) throw new TypeError(`${name} must be an array of strings`);
+  return Array.from(values, (value) => text(`each of ${name}`, value));
+}
+
+export function wholeNumber(name: string, value: number): bigint {
+  if (!Number.isSafeInteger(value) || value < 0) throw new TypeError(`${name} must be a whole number, 0 or more`);
+  return BigInt(value);
+}
+
+export function listOf<T>(oneOrMany: T | readonly T[]): readonly T[] {
+  return Array.isArray(oneOrMany) ? oneOrMany : [oneOrMany as T];
+}
+
+/** A node takes an empty key for none, and would then apply each resend. */
+export function key(value: string): string {
+  if (text("key", value) === "") throw new TypeError("key must not be empty");
+  return value;
+}
+
+/** A UUIDv7. Keys in time order let the store's index skip its old files. */
+export function newKey(): string {
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
+}
+
+function data(value: unknown): Uint8Array {
+  if (value === undefined) return new Uint8Array();
+  if (value instanceof Uint8Array) return Buffer.from(value);
+  if (typeof value === "string") return Buffer.from(text("data", value));
+  // JSON.stringify would store these as {}.
+  const opaque = [ArrayBuffer, DataView, Blob, Map, Set, Promise].some((type) => value instanceof type);
+  const json = opaque ? undefined : JSON.stringify(value);
+  if (json === undefined) throw new TypeError("data must be a Uint8Array, a string, or a value that JSON can hold");
+  return Buffer.from(json);
+}
+
+/** The result shares nothing with its argument, so a resend is the same whatever the caller changes meanwhile. */
+export function event(value: NewEvent): wire.Event {
+  checkFields("an event", value, ["type", "tags", "data", "id", "metadata"]);
+  const metadata = Object.entries(plain("metadata", value.metadata ?? {}));
+  return create(wire.EventSchema, {
+    type: text("type", value.type),
+    tags: texts("tags", value.tags),
+    data: data(value.data),
+    id: text("id", value.id ?? "").toLowerCase(),
+    metadata: Object.fromEntries(metadata.map((entry) => texts("metadata", entry))),
+  });
+}
+
+export function query(value: Query): wire.Query {
+  const items = listOf(value).map((item) => {
+    checkFields("a query", item, ["types", "tags"]);
+    return { types: texts("types", item.types), tags: texts("tags", item.tags) };
+  });
+  return create(wire.QuerySchema, { items });
+}
+
+export function clause(value: Clause): wire.Clause {
+  const { after = 0, tolerate = 0 } = checkFields("a clause", value, ["query", "after", "tolerate"]);
+  return create(wire.ClauseSchema, {
+    query: query(value.query),
+    after: wholeNumber("after", after),
+    tolerate: wholeNumber("tolerate", tolerate),
+  });
+}
+
+export function limit(value: Limit): wire.Limit {
+  const { taken, returned = [], atMost } = checkFields("a limit", value, ["taken", "returned", "atMost"]);
+  return create(wire.LimitSchema, {
+    taken: query(taken),
+    returned: query(returned),
+    atMost: wholeNumber("atMost", atMost),
+  });
+}
+
+export function selection(value: Query, { after = 0, before, limit, backwards }: ReadOptions = {}): wire.Selection {
+  return create(wire.SelectionSchema, {
+    query: query(value),
+    after: wholeNumber("after", after),
+    before: before === undefined ? undefined : wholeNumber("before", before),
+    limit: limit === undefined ? undefined : wholeNumber("limit", limit),
+    mode: backwards ? wire.Selection_Mode.BACKWARDS : wire.Selection_Mode.FORWARDS,
+  });
+}
+
+export function counting(selection: wire.Selection): wire.Selection {
+  return { ...selection, mode: wire.Selection_Mode.COUNT };
+}

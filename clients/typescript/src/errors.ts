@@ -1,0 +1,19 @@
+import type { InvalidCode } from "./model.js";
+
+/** The store will not take a read or a subscription, and trying again cannot help. */
+export class InvalidError extends Error {
+  override readonly name = "InvalidError";
+
+  constructor(
+    readonly code: InvalidCode,
+    readonly field: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** No node answered a read in time. */
+export class UnavailableError extends Error {
+  override readonly name = "UnavailableError";
+}

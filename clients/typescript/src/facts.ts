@@ -1,0 +1,50 @@
+import * as decode from "./decode.js";
+import * as encode from "./encode.js";
+import type * as wire from "./generated/kestrel/v1/store_pb.js";
+import type { Query, StoredEvent } from "./model.js";
+
+/**
+ * Something that a decision needs to know, drawn from the events that match one query. The decision's append commits
+ * only if no further event has matched that query, so the fact is still true at the commit.
+ */
+export class Fact<T> {
+  /** @internal */
+  readonly selection: wire.Selection;
+  /** @internal */
+  readonly from: (matches: wire.Matches) => T;
+
+  private constructor(selection: wire.Selection, from: (matches: wire.Matches) => T) {
+    this.selection = selection;
+    this.from = from;
+  }
+
+  /** The newest matching event. It costs the same however long the history is. */
+  static latest(query: Query): Fact<StoredEvent | undefined> {
+    return new Fact(
+      encode.selection(query, { backwards: true, limit: 1 }),
+      ({ events }) => events.map(decode.event)[0],
+    );
+  }
+
+  static exists(query: Query): Fact<boolean> {
+    return Fact.latest(query).map((event) => event !== undefined);
+  }
+
+  /** How many events match. It reads none of them. */
+  static count(query: Query): Fact<number> {
+    return new Fact(encode.counting(encode.selection(query)), ({ count }) => Number(count));
+  }
+
+  /** Every matching event, oldest first. */
+  static events(query: Query): Fact<StoredEvent[]> {
+    return new Fact(encode.selection(query), ({ events }) => events.map(decode.event));
+  }
+
+  map<U>(convert: (value: T) => U): Fact<U> {
+    return new Fact(this.selection, (matches) => convert(this.from(matches)));
+  }
+}
+
+export type Facts = Readonly<Record<string, Fact<unknown>>>;
+
+export type Values<F extends Facts> = { [Name in keyof F]: F[Name] extends Fact<infer T> ? T : never };

@@ -1,0 +1,5 @@
+export { Kestrel, type KestrelOptions } from "./client.js";
+export type { KeyReused, Logic, Outcome, Rejected, Verdict } from "./decide.js";
+export { InvalidError, UnavailableError } from "./errors.js";
+export { Fact, type Facts, type Values } from "./facts.js";
+export type * from "./model.js";

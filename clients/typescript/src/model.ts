@@ -1,0 +1,163 @@
+/** An event to append. */
+export interface NewEvent {
+  type: string;
+  tags?: readonly string[];
+  /** Bytes are stored as they are, a string as UTF-8, and anything else as JSON. */
+  data?: unknown;
+  /** A UUID. */
+  id?: string;
+  metadata?: Readonly<Record<string, string>>;
+}
+
+/** A committed event. */
+export interface StoredEvent {
+  position: number;
+  timestamp: Date;
+  type: string;
+  tags: string[];
+  data: Uint8Array;
+  id?: string;
+  metadata: Record<string, string>;
+  /** The data as UTF-8. */
+  text(): string;
+  /** The data as JSON. Nothing checks that it is a `T`. */
+  json<T = unknown>(): T;
+}
+
+/** Matches an event of any of these types, if some are listed, that carries all of these tags. */
+export interface QueryItem {
+  types?: readonly string[];
+  tags?: readonly string[];
+}
+
+/** One item, or several of which any may match. An empty list matches everything. */
+export type Query = QueryItem | readonly QueryItem[];
+
+/** Holds when at most `tolerate` events matching `query` lie after position `after`. Both default to 0. */
+export interface Clause {
+  query: Query;
+  after?: number;
+  tolerate?: number;
+}
+
+/** Keeps a balance between zero and `atMost`: the events that match `taken`, less those that match `returned`. */
+export interface Limit {
+  taken: Query;
+  returned?: Query;
+  atMost: number;
+}
+
+/** Synced to disk on a majority. After a resend, even a call's own commit may be marked `duplicate`. */
+export interface Committed {
+  kind: "committed";
+  key: string;
+  first: number;
+  last: number;
+  duplicate: boolean;
+}
+
+/** The event at `position` breaks this clause, counted from 0. No copy of this request can ever commit. */
+export interface Conflict {
+  kind: "conflict";
+  key: string;
+  clause: number;
+  position: number;
+}
+
+/** A limit, a rule or `abandon` has closed the key. Trying again takes a new one. */
+export type Declined = {
+  kind: "declined";
+  key: string;
+  tag: string;
+  balance: number;
+  atMost: number;
+  position: number;
+  duplicate: boolean;
+} & ({ by: "limit"; limit: number } | { by: "rule"; rule: string } | { by: "abandoned" });
+
+/** Nothing that this call sent was applied, or ever will be. It says nothing of other calls with the same key. */
+export interface Refused {
+  kind: "refused";
+  key: string;
+  message: string;
+}
+
+/** It may or may not commit. Repeat the call with this `key` to settle it, or abandon the key. */
+export interface Unknown {
+  kind: "unknown";
+  key: string;
+  message: string;
+}
+
+export type InvalidCode =
+  "MALFORMED" | "TOO_LARGE" | "KEY_REUSED" | "BEYOND_HEAD" | "OTHER_HISTORY" | "UNAUTHENTICATED" | "FORBIDDEN";
+
+/** The store will not take this request. Nothing that this call sent was applied. */
+export interface Invalid {
+  kind: "invalid";
+  key: string;
+  code: InvalidCode;
+  field: string;
+  message: string;
+}
+
+export type AppendResult = Committed | Conflict | Declined | Refused | Unknown | Invalid;
+
+/** Only `declined` means that the key is closed. */
+export type AbandonResult = Exclude<AppendResult, Conflict>;
+
+/** What had become of a key by the head of the read. An `open` one may still commit. */
+export type KeyState = Committed | Declined | { kind: "open"; key: string };
+
+export interface ReadResult {
+  events: StoredEvent[];
+  /** The position that the read is as of. */
+  head: number;
+  /** The `limit` left matching events out. */
+  truncated: boolean;
+}
+
+/** What a subscription delivers at once. With no events it only reports progress. */
+export interface Batch {
+  events: StoredEvent[];
+  /** Every match up to here has been delivered. Store it, and resume after it. */
+  through: number;
+}
+
+export interface CallOptions {
+  /** How long to keep trying, in milliseconds. */
+  timeout?: number;
+  /** Ends the call early. A read rejects with its reason. A write answers `refused` or `unknown`, as on a timeout. */
+  signal?: AbortSignal;
+}
+
+export interface AppendOptions extends CallOptions {
+  condition?: Clause | readonly Clause[];
+  limits?: readonly Limit[];
+  /** Applied at most once for the life of the log. The client makes one if it is absent. */
+  key?: string;
+}
+
+export interface ConsistencyOptions extends CallOptions {
+  /** `fresh`, the default, is linearizable. `any` may lag, but never behind this client's `lastSeen`. */
+  consistency?: "fresh" | "any" | { atLeast: number };
+}
+
+/** Both bounds are exclusive. */
+export interface CountOptions extends ConsistencyOptions {
+  after?: number;
+  before?: number;
+}
+
+export interface ReadOptions extends CountOptions {
+  backwards?: boolean;
+  limit?: number;
+}
+
+export interface SubscribeOptions {
+  /** Exclusive. The default is 0, the start of the log. */
+  after?: number;
+  signal?: AbortSignal;
+  /** Told why, each time that the subscription has lost its node or found none. It carries on by itself. */
+  onRetry?: (reason: string) => void;
+}

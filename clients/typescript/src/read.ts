@@ -1,0 +1,70 @@
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { attempt } from "./attempt.js";
+import type { Cluster, Node } from "./cluster.js";
+import { explain, type Method } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+import * as wire from "./generated/kestrel/v1/store_pb.js";
+
+/** A call that changes nothing, and so can be tried anywhere, any number of times. */
+export async function ask<I extends DescMessage, O extends DescMessage>(
+  cluster: Cluster,
+  method: Method<I, O>,
+  request: MessageInitShape<I>,
+  deadline: Deadline,
+): Promise<MessageShape<O>> {
+  let avoided: Node | undefined;
+  for (let failures = 0; ; failures++) {
+    const node = await cluster.choose(deadline, true, avoided);
+    if (!node) throw deadline.error();
+    try {
+      return await attempt(cluster, node, method, request, { deadline, failures, avoided });
+    } catch (error) {
+      const { message, invalid, refused } = explain(error);
+      if (invalid) throw invalid;
+      deadline.reason = `${node.address}: ${message}`;
+      avoided = node;
+      cluster.refresh(true);
+      await deadline.backOff(failures, refused?.retryAfterMillis);
+    }
+  }
+}
+
+/**
+ * Answers the selections as of one head, and finishes those that a node cut short for their size.
+ * @param atLeast undefined for a fresh read
+ */
+export async function read(
+  cluster: Cluster,
+  selections: wire.Selection[],
+  atLeast: bigint | undefined,
+  deadline: Deadline,
+): Promise<wire.ReadResult> {
+  const result = await ask(cluster, wire.Store.method.read, { selections, atLeast }, deadline);
+  cluster.see(result.head);
+  for (const [index, whole] of result.matches.entries()) {
+    let rest = remainder(selections[index]!, whole.events, result.head);
+    while (whole.truncated && rest.limit !== 0n) {
+      const next = await ask(cluster, wire.Store.method.read, { selections: [rest], atLeast: result.head }, deadline);
+      const page = next.matches[0]!;
+      for (const event of page.events) whole.events.push(event);
+      whole.truncated = page.truncated;
+      rest = remainder(rest, page.events, result.head);
+    }
+  }
+  return result;
+}
+
+/** What is left of a selection after these events. The log up to `head` never changes, on any node. */
+export function remainder(selection: wire.Selection, received: wire.StoredEvent[], head: bigint): wire.Selection {
+  const rest = { ...selection };
+  if (rest.before === undefined || rest.before > head) rest.before = head + 1n;
+  if (rest.limit !== undefined) rest.limit -= BigInt(received.length);
+  const last = received.at(-1);
+  return last ? beyond(rest, last.position) : rest;
+}
+
+export function beyond(selection: wire.Selection, position: bigint): wire.Selection {
+  return selection.mode === wire.Selection_Mode.BACKWARDS
+    ? { ...selection, before: position }
+    : { ...selection, after: position };
+}

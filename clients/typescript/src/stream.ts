@@ -1,0 +1,138 @@
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { Cluster, Node } from "./cluster.js";
+import { explain, type Method } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+import * as wire from "./generated/kestrel/v1/store_pb.js";
+import { beyond, remainder } from "./read.js";
+
+/** A healthy stream has a message at least each second. */
+const SILENT_MILLIS = 2_000;
+/** Reports of no progress in a row, at two a second, before a subscription leaves a node that others are ahead of. */
+const MOST_REPORTS_BEHIND = 3;
+
+interface Source<I extends DescMessage, O extends DescMessage> {
+  method: Method<I, O>;
+  /** Asks for what follows the last message that was taken. */
+  request(): MessageInitShape<I>;
+  /** False if the message shows that its node, though alive, is being left behind. */
+  keepsUp(message: MessageShape<O>, node: Node): boolean;
+  /** Whether the node ending the stream means that everything was delivered. */
+  finite: boolean;
+  /** A new deadline, for the time until the next message. */
+  deadline(): Deadline;
+  onRetry?(reason: string): void;
+}
+
+/** The messages of a stream, which carries on elsewhere if its node fails. A slow taker holds back only its own. */
+async function* resuming<I extends DescMessage, O extends DescMessage>(
+  cluster: Cluster,
+  source: Source<I, O>,
+): AsyncGenerator<MessageShape<O>> {
+  let deadline = source.deadline();
+  let avoided: Node | undefined;
+  for (let failures = 0; ; failures++) {
+    const node = await cluster.choose(deadline, false, avoided);
+    if (node) {
+      let reason = "it ended the stream";
+      let pause = 0;
+      const stream = node.connection.stream(source.method, source.request(), cluster.headers());
+      // Cancelling raises an error, also after the iterator has stopped listening.
+      stream.on("error", () => {});
+      const messages = stream[Symbol.asyncIterator]();
+      const stopListening = deadline.onAbort(() => stream.cancel());
+      try {
+        while (!deadline.aborted) {
+          // It runs only while a message is awaited, so a slow taker is not mistaken for a silent node.
+          const patience = Math.min(
+            SILENT_MILLIS * 2 ** Math.min(failures, 3),
+            source.finite ? deadline.remaining : Infinity,
+          );
+          const silence = setTimeout(() => stream.destroy(new Error("it has gone silent")), patience);
+          const next = await messages.next().finally(() => clearTimeout(silence));
+          if (next.done && source.finite) return;
+          if (next.done || deadline.aborted) break;
+          if (!source.keepsUp(next.value, node)) {
+            reason = "it has fallen behind";
+            break;
+          }
+          yield next.value;
+          failures = 0;
+          deadline = source.deadline();
+        }
+      } catch (error) {
+        const { message, invalid, refused } = explain(error);
+        if (invalid) throw invalid;
+        reason = message;
+        pause = refused?.retryAfterMillis ?? 0;
+      } finally {
+        stopListening();
+        stream.cancel();
+      }
+      deadline.reason = `${node.address}: ${reason}`;
+      avoided = node;
+      cluster.refresh(true);
+      await deadline.backOff(failures, pause);
+    }
+    if (deadline.aborted || (deadline.passed && source.finite)) throw deadline.error();
+    source.onRetry?.(deadline.reason);
+    if (deadline.passed) deadline = source.deadline();
+  }
+}
+
+/** History and then live events, for ever. */
+export async function* subscribe(
+  cluster: Cluster,
+  query: wire.Query,
+  after: bigint,
+  deadline: () => Deadline,
+  onRetry?: (reason: string) => void,
+): AsyncGenerator<wire.Delivery> {
+  let reportsBehind = 0;
+  const deliveries = resuming(cluster, {
+    method: wire.Store.method.subscribe,
+    request() {
+      reportsBehind = 0;
+      return { query, after };
+    },
+    // A node that is cut off from the others goes on reporting the same position, as an idle cluster does.
+    keepsUp({ through }, node) {
+      cluster.refresh(false);
+      reportsBehind = through <= after && cluster.isAhead(after, node) ? reportsBehind + 1 : 0;
+      return reportsBehind <= MOST_REPORTS_BEHIND;
+    },
+    finite: false,
+    deadline,
+    onRetry,
+  });
+  for await (const delivery of deliveries) {
+    if (delivery.through > after) after = delivery.through;
+    cluster.see(after);
+    yield delivery;
+  }
+}
+
+/** A read of any length, as of the head of its first page. */
+export async function* scan(
+  cluster: Cluster,
+  selection: wire.Selection,
+  atLeast: bigint | undefined,
+  deadline: () => Deadline,
+): AsyncGenerator<wire.StoredEvent[]> {
+  let head: bigint | undefined;
+  const pages = resuming(cluster, {
+    method: wire.Store.method.scan,
+    request: () => ({ selection, atLeast: head ?? atLeast }),
+    keepsUp: () => true,
+    finite: true,
+    deadline,
+  });
+  for await (const page of pages) {
+    head ??= page.head;
+    cluster.see(head);
+    const events = page.matches?.events ?? [];
+    selection = remainder(selection, events, head);
+    if (page.searchedTo > 0n) selection = beyond(selection, page.searchedTo);
+    yield events;
+    if (selection.limit === 0n) return;
+  }
+}

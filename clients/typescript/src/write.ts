@@ -1,0 +1,100 @@
+import type { DescMessage, MessageInitShape } from "@bufbuild/protobuf";
+import { attempt } from "./attempt.js";
+import type { Cluster, Node } from "./cluster.js";
+import { explain, type Method } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+import * as decode from "./decode.js";
+import { InvalidError } from "./errors.js";
+import * as wire from "./generated/kestrel/v1/store_pb.js";
+import type { AbandonResult, AppendResult, Invalid } from "./model.js";
+
+const MOST_DATA_BYTES = 8 << 20;
+
+type Append = Pick<wire.Append, "key" | "events" | "condition" | "limits">;
+
+/** It is never marked as `neverSent`, so the log records every Declined, and each one is final whoever sees the key. */
+export async function append(cluster: Cluster, request: Append, deadline: Deadline): Promise<AppendResult> {
+  // gRPC cuts off a far larger message without an answer, which would look like Unknown.
+  if (request.events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
+    return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
+  }
+  return settle(cluster, wire.Store.method.append, request, deadline);
+}
+
+export function abandon(cluster: Cluster, key: string, deadline: Deadline): Promise<AbandonResult> {
+  return settle(cluster, wire.Store.method.abandon, { key }, deadline) as Promise<AbandonResult>;
+}
+
+export function invalid(key: string, { code, field, message }: InvalidError): Invalid {
+  return { kind: "invalid", key, code, field, message };
+}
+
+/** Sends the same request until it has a final answer, or the deadline passes. */
+async function settle<I extends DescMessage>(
+  cluster: Cluster,
+  method: Method<I, typeof wire.AppendResultSchema>,
+  request: MessageInitShape<I> & { key: string },
+  deadline: Deadline,
+): Promise<AppendResult> {
+  const { key } = request;
+  // Once an attempt may have reached the log, no refusal of a later one proves anything.
+  let inDoubt = false;
+  let avoided: Node | undefined;
+
+  // Another node may have taken what this one finds invalid. Only a reused key holds for every copy.
+  const turnedAway = (error: InvalidError): AppendResult =>
+    inDoubt && error.code !== "KEY_REUSED"
+      ? { kind: "unknown", key, message: `an earlier attempt was not answered, and now: ${error.message}` }
+      : invalid(key, error);
+
+  for (let failures = 0; ; failures++) {
+    let node: Node | undefined;
+    try {
+      node = await cluster.choose(deadline, true, avoided);
+    } catch (denial) {
+      return turnedAway(denial as InvalidError);
+    }
+    if (!node || deadline.passed) return { kind: inDoubt ? "unknown" : "refused", key, message: deadline.reason };
+
+    let answer: wire.AppendResult["answer"];
+    try {
+      ({ answer } = await attempt(cluster, node, method, request, { deadline, failures, avoided }));
+    } catch (error) {
+      const failure = explain(error);
+      // A node checks the token before it reads the request. Any other failure of the call leaves the outcome open.
+      const code = failure.invalid?.code;
+      if (code === "UNAUTHENTICATED" || code === "FORBIDDEN") return turnedAway(failure.invalid!);
+      answer = { case: undefined };
+      deadline.reason = `${node.address}: ${failure.message}`;
+    }
+
+    let pause = 0;
+    switch (answer.case) {
+      case "committed":
+        cluster.see(answer.value.last);
+        return decode.committed(key, answer.value);
+      case "declined":
+        cluster.see(answer.value.position);
+        return decode.declined(key, answer.value);
+      case "conflict": {
+        const { clause, position } = answer.value.cause.value as wire.BrokenClause;
+        cluster.see(position);
+        return { kind: "conflict", key, clause, position: Number(position) };
+      }
+      case "invalid":
+        return turnedAway(decode.invalid(answer.value));
+      case "refused":
+        deadline.reason = `${node.address}: ${answer.value.reason}`;
+        pause = answer.value.retryAfterMillis;
+        // A leader that refuses is usually overloaded, and forwarding to it would add to that.
+        avoided = undefined;
+        break;
+      default:
+        if (answer.case === "unknown") deadline.reason = `${node.address}: ${answer.value.reason}`;
+        inDoubt = true;
+        avoided = node;
+    }
+    cluster.refresh(true);
+    await deadline.backOff(failures, pause);
+  }
+}

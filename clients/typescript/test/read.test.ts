@@ -1,0 +1,73 @@
+import { InvalidError, Kestrel, UnavailableError, type StoredEvent } from "@kestrel/client";
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { BREAK, HANG, scripted, stored } from "./scripted-node.js";
+
+async function positions(events: AsyncIterable<StoredEvent> | StoredEvent[], most = Infinity): Promise<number[]> {
+  const seen: number[] = [];
+  for await (const { position } of events) if (seen.push(position) === most) break;
+  return seen;
+}
+
+test("a read that is cut short is finished as of its first head", async (t) => {
+  const { kestrel, requests } = await scripted(t, {
+    read: [
+      { head: 9n, matches: [{ events: [stored(8)], truncated: true }] },
+      { head: 20n, matches: [{ events: [stored(5), stored(3)], truncated: true }] },
+    ],
+  });
+  const { events, head, truncated } = await kestrel.read([], { backwards: true, limit: 3 });
+  assert.deepEqual([await positions(events), head, truncated], [[8, 5, 3], 9, true]);
+  const { selections, atLeast } = requests[1]!.request;
+  assert.deepEqual([selections[0].before, selections[0].limit, atLeast], [8n, 2n, 9n]);
+});
+
+test("a scan carries on where it broke, as of its first head", async (t) => {
+  const page = (head: bigint, position: number) => ({ head, matches: { events: [stored(position)] } });
+  const { kestrel, requests } = await scripted(t, {
+    scan: [[page(9n, 2), { head: 9n, searchedTo: 4n }, HANG], [page(20n, 6)]],
+  });
+  assert.deepEqual(await positions(kestrel.scan([])), [2, 6]);
+  const { selection, atLeast } = requests[1]!.request;
+  assert.deepEqual([selection.after, selection.before, atLeast], [4n, 10n, 9n]);
+});
+
+test("a scan that cannot finish throws, and never looks whole", async (t) => {
+  const { kestrel } = await scripted(t, { scan: [[{ head: 9n, matches: { events: [stored(2)] } }, BREAK], [BREAK]] });
+  await assert.rejects(positions(kestrel.scan([], { timeout: 500 })), UnavailableError);
+});
+
+test("a subscription resumes after its last progress, and says why", async (t) => {
+  const { kestrel, requests } = await scripted(t, {
+    read: [{ head: 9n }],
+    subscribe: [
+      [{ events: [stored(2)], through: 2n }, { through: 5n }],
+      [{ events: [stored(6)], through: 6n }, HANG],
+    ],
+  });
+  const reasons: string[] = [];
+  assert.deepEqual(await positions(kestrel.subscribe([], { onRetry: (why) => reasons.push(why) }), 2), [2, 6]);
+  assert.equal(requests.at(-1)!.request.after, 5n);
+  assert.match(reasons[0]!, /ended the stream/);
+});
+
+test("a subscription throws when it is aborted, and ends when the client is closed", async (t) => {
+  const { kestrel, received } = await scripted(t, { read: [{ head: 9n }], subscribe: [HANG] });
+  const controller = new AbortController();
+  const aborted = positions(kestrel.subscribe([], { signal: controller.signal }));
+  const closed = positions(kestrel.subscribe([]));
+  await received(4);
+  controller.abort();
+  await assert.rejects(aborted, { name: "AbortError" });
+  kestrel.close();
+  assert.deepEqual(await closed, []);
+});
+
+test("a subscription beyond the head, or to a dead address, is not silent", async (t) => {
+  const { kestrel } = await scripted(t, { read: [{ head: 9n }] });
+  await assert.rejects(positions(kestrel.subscribe([], { after: 10 })), InvalidError);
+
+  const nowhere = new Kestrel("127.0.0.1:1", { timeout: 1_000 });
+  t.after(() => nowhere.close());
+  await assert.rejects(positions(nowhere.subscribe([])), { name: "UnavailableError", message: /127\.0\.0\.1:1/ });
+});

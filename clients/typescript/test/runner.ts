@@ -1,0 +1,108 @@
+// Turns the lines of the shared scenarios into calls. clients/README.md describes the protocol.
+import { Fact, InvalidError, Kestrel, UnavailableError } from "@kestrel/client";
+import type { AppendResult, Outcome, StoredEvent } from "@kestrel/client";
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+
+type Json = Record<string, any>;
+
+let kestrel!: Kestrel;
+
+function reply(id: number, answer: Json): void {
+  process.stdout.write(JSON.stringify({ id, ...answer }) + "\n");
+}
+
+function describeEvent(event: StoredEvent): Json {
+  return { position: event.position, type: event.type, tags: event.tags, data: event.text() };
+}
+
+function describe(result: AppendResult | Outcome<string>, success = "committed"): Json {
+  switch (result.kind) {
+    case "committed":
+      return { ...result, answer: success };
+    case "declined":
+      return { ...result, answer: "declined", reason: result.by };
+    case "rejected":
+      return { answer: "declined", reason: result.reason };
+    case "keyReused":
+      return { answer: "keyReused" };
+    case "invalid":
+      return { answer: "invalid", kind: result.code, message: result.message };
+    default:
+      return { ...result, answer: result.kind };
+  }
+}
+
+function buy({ seat, fan, key, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
+  const sale = {
+    append: { type: "SeatSold", tags: [seat, fan] },
+    limits: [{ taken: { types: ["SeatSold"], tags: [fan] }, atMost: 2 }],
+  };
+  const facts = { sold: Fact.exists({ types: ["SeatSold"], tags: [seat] }) };
+  return kestrel.decide(facts, ({ sold }) => (sold ? { reject: "taken" } : sale), { key, timeout });
+}
+
+function number({ series, owner, key, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
+  return kestrel.decide(
+    { issued: Fact.count({ types: ["Numbered"], tags: [series] }) },
+    ({ issued }) => ({ append: { type: "Numbered", tags: [series, owner], data: String(issued + 1) } }),
+    { key, timeout },
+  );
+}
+
+async function run(command: Json): Promise<Json | undefined> {
+  const { key, after, timeoutMillis: timeout } = command;
+  switch (command.op) {
+    case "connect": {
+      const { addresses, history, token, authority } = command;
+      kestrel = new Kestrel(addresses, { history, token, tls: authority && { ca: readFileSync(authority) } });
+      return { answer: "connected" };
+    }
+    case "append": {
+      const condition = command.condition.map((clause: Json) => ({ ...clause, query: clause.query.items }));
+      const limits = command.limits.map(({ taken, returned, atMost }: Json) => ({
+        taken: taken.items,
+        returned: returned?.items,
+        atMost,
+      }));
+      return describe(await kestrel.append(command.events, { condition, limits, key, timeout }));
+    }
+    case "abandon":
+      return describe(await kestrel.abandon(key, { timeout }));
+    case "read": {
+      const { events, head } = await kestrel.read(command.query.items, {
+        after,
+        consistency: command.consistency,
+        timeout,
+      });
+      return { answer: "events", events: events.map(describeEvent), head };
+    }
+    case "buy":
+      return describe(await buy(command), "accepted");
+    case "number":
+      return describe(await number(command), "accepted");
+    case "subscribe":
+      for await (const event of kestrel.subscribe(command.query.items, { after })) {
+        reply(command.id, { answer: "event", ...describeEvent(event) });
+      }
+      return undefined;
+    case "state":
+      return { answer: "state", history: kestrel.history ?? null, lastSeen: kestrel.lastSeen };
+    default:
+      throw new Error(`unknown op ${command.op}`);
+  }
+}
+
+function describeFailure(error: unknown): Json {
+  if (error instanceof InvalidError) return { answer: "invalid", kind: error.code, message: error.message };
+  if (error instanceof UnavailableError) return { answer: "refused", message: error.message };
+  return { answer: "error", message: error instanceof Error ? error.stack : String(error) };
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const command = JSON.parse(line);
+  void run(command)
+    .catch(describeFailure)
+    .then((answer) => answer && reply(command.id, answer));
+}
+kestrel?.close();

@@ -1,0 +1,43 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.Query;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+
+final class TypeScriptClientTest extends ClientScenarios {
+    private static final Path FOLDER = Path.of("../../clients/typescript");
+
+    @BeforeAll
+    static void build() {
+        Toolchain.prepare(FOLDER, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund");
+        Toolchain.run(FOLDER, "npm", "run", "build");
+    }
+
+    @Override
+    Runner newRunner() {
+        return new ProcessRunner(List.of("node", "build/test/runner.js"), FOLDER);
+    }
+
+    @Scenario
+    void itsOwnTestsPass() {
+        Toolchain.run(FOLDER, "npm", "test");
+    }
+
+    @Scenario
+    void theQuickstartInItsReadmeRuns() throws IOException {
+        assertThat(Files.readString(FOLDER.resolve("README.md")))
+                .contains(Files.readString(FOLDER.resolve("examples/quickstart.ts")));
+
+        String connect = "KESTREL_CONNECT=" + String.join(",", cluster.addresses());
+        assertThat(Toolchain.run(FOLDER, "env", connect, "node", "build/examples/quickstart.js"))
+                .containsSubsequence("fan:ada committed\n", "fan:bo rejected\n");
+        assertThat(cluster.log(Query.tagged("seat:A1")))
+                .extracting(sale -> sale.event().data().asText())
+                .containsExactly("{\"price\":80}");
+    }
+}
