@@ -68,6 +68,26 @@ final class Browser implements AutoCloseable {
                 selector + " to show " + pattern, () -> texts(selector).stream().anyMatch(wanted.asPredicate()));
     }
 
+    void awaitTexts(String selector, String... wanted) {
+        RealProcessTest.await(selector + " to be " + List.of(wanted), () -> texts(selector).equals(List.of(wanted)));
+    }
+
+    boolean isShown(String selector) {
+        return driver.findElement(By.cssSelector(selector)).isDisplayed();
+    }
+
+    /** Presses a button that copies, and reads the clipboard. */
+    String copiedBy(String selector) {
+        driver.setPermission("clipboard-read", "granted");
+        click(selector);
+        awaitText(selector, "Copied");
+        return String.valueOf(driver.executeScript("return navigator.clipboard.readText()"));
+    }
+
+    void back() {
+        driver.navigate().back();
+    }
+
     void click(String selector) {
         driver.findElement(By.cssSelector(selector)).click();
     }

@@ -110,6 +110,7 @@ class ConsoleTest extends SecureProcessTest {
         for (int seat = 1; seat <= 30; seat++)
             committed(client.append(sale("A" + seat, seat % 10 == 0 ? "ada" : "bo")));
         browser.open("http://" + cluster.leader().spec().http());
+        browser.click("#to-events");
         awaitPositions(
                 browser,
                 IntStream.iterate(30, position -> position - 1).limit(25).toArray());
@@ -128,7 +129,7 @@ class ConsoleTest extends SecureProcessTest {
                 client.append(Append.of(Event.of("SeatSold", "fan:ada", markup).withData(Data.of(markup)))));
         awaitPositions(browser, 32, 30, 20, 10, 1);
         browser.click("#live");
-        browser.click("#events button[title^='<img']");
+        browser.click("#events a[title^='<img']");
         awaitPositions(browser, 32);
         browser.click("#events summary");
         browser.awaitText("#events pre", "onerror");
@@ -144,7 +145,7 @@ class ConsoleTest extends SecureProcessTest {
         Browser browser = closedAfterwards(new Browser());
         startSecure(1);
         committed(clientWith(() -> secrets().secret(Grant.APPEND)).append(sale("A1", "ada")));
-        browser.open("https://" + first().spec().http());
+        browser.open("https://" + first().spec().http() + "/#/events");
         browser.awaitText("#health", "needs a token");
         browser.enter("#token", "a-guess");
         browser.awaitText("#found", "does not grant read");

@@ -26,7 +26,7 @@ record RuleRoutes(Administration admin) {
 
     List<Route> all() {
         return List.of(
-                Route.get("/v1/rules", RuleRoutes::list, "after", "limit", "consistency", "atLeast"),
+                Route.get("/v1/rules", RuleRoutes::list, "after", "tag", "limit", "consistency", "atLeast"),
                 Route.get(ONE_RULE, RuleRoutes::show, "consistency", "atLeast"),
                 Route.of(HttpMethod.PUT, ONE_RULE, this::set),
                 Route.of(
@@ -42,17 +42,18 @@ record RuleRoutes(Administration admin) {
         RuleList first = firstPage(Objects.requireNonNullElse(request.parameter("after"), ""), request, call);
         var truncated = new AtomicBoolean();
         response.json(out -> out.object(() -> out.name("rules")
-                .array(() -> truncated.set(writeAll(first, limit, call, out)))
+                .array(() -> truncated.set(writeAll(first, request.parameter("tag"), limit, call, out)))
                 .field("truncated", truncated.get())
                 .field("head", first.head())));
     }
 
-    /** Returns whether the limit cut the list short. */
-    private static boolean writeAll(RuleList first, long limit, Call call, JsonOut out) {
+    /** Returns whether the limit cut the list short. Given a tag, it writes only the rules that cover it. */
+    private static boolean writeAll(RuleList first, @Nullable String tag, long limit, Call call, JsonOut out) {
         long left = limit;
         RuleList page = first;
         while (true) {
             for (Rule rule : page.rules()) {
+                if (tag != null && !rule.covers(tag)) continue;
                 if (left-- == 0) return true;
                 RuleJson.write(rule, out);
             }

@@ -41,6 +41,7 @@ final class StoreRoutes {
                                 (request, call, response) -> read(request.json(FromJson::count), call, response))
                         .needing(Grant.READ)
                         .nonBlocking(),
+                Route.post("/v1/explain", StoreRoutes::explain).needing(Grant.READ),
                 Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
                 Route.get("/v1/subscribe", EventStream::serve, "after", "query", "progress"));
     }
@@ -160,13 +161,14 @@ final class StoreRoutes {
     private static void lookUp(Request request, Call call, Response response) {
         String key = Objects.requireNonNullElse(request.parameter("key"), "");
         KeyLookup lookup = Reach.of(request).satisfy(wanted -> call.lookUp(key, wanted), KeyLookup::head);
-        AppendResult.Committed committed = lookup.committed();
         response.json(out -> out.object(() -> {
-            out.field("committed", committed != null);
-            if (committed != null) out.field("first", committed.first()).field("last", committed.last());
-            if (lookup.declined() instanceof AppendResult.Declined declined)
-                out.name("declined").object(() -> HttpAnswers.declined(out, declined));
+            Explanation.writeKey(lookup, out);
             out.field("head", lookup.head());
         }));
+    }
+
+    private static void explain(Request request, Call call, Response response) {
+        Append append = request.json(in -> FromJson.loneAppend(in, request.idempotencyKey()));
+        response.json(Explainer.explain(append, call)::write);
     }
 }

@@ -128,6 +128,18 @@ paths:
           description: The count and its head.
           content: {application/json: {schema: {$ref: "#/components/schemas/Matches"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/explain:
+    post:
+      operationId: explain
+      summary: Say how an append would fare now, without appending it or closing its key
+      description: Needs only a token that grants read. An append that would be malformed or beyond the head gets that Invalid.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Append"}}}}
+      responses:
+        "200":
+          description: Every check, as of a fresh `head`. It reserves nothing.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/lookup:
     get:
       operationId: lookUp
@@ -171,6 +183,7 @@ paths:
       summary: The rules in force, in the order of their names
       parameters:
         - {name: after, in: query, description: Only names after this., schema: {type: string}}
+        - {name: tag, in: query, description: Only the rules that cover this tag., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0}}
         - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
         - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Position"}}
@@ -480,6 +493,45 @@ components:
         first: {$ref: "#/components/schemas/Position"}
         last: {$ref: "#/components/schemas/Position"}
         duplicate: {type: boolean}
+    Explanation:
+      type: object
+      required: [wouldBe, key, clauses, balances, head]
+      properties:
+        wouldBe: {enum: [committed, duplicate, key_reused, conflict, declined]}
+        key:
+          type: object
+          required: [committed]
+          properties:
+            committed: {type: boolean}
+            first: {$ref: "#/components/schemas/Position"}
+            last: {$ref: "#/components/schemas/Position"}
+            declined: {$ref: "#/components/schemas/Declined"}
+        clauses:
+          description: One for each clause of the condition.
+          type: array
+          items:
+            type: object
+            required: [holds, matches, after, tolerate]
+            properties:
+              holds: {type: boolean}
+              matches: {type: integer, format: int64}
+              after: {$ref: "#/components/schemas/Position"}
+              tolerate: {type: integer, format: int64}
+        balances:
+          description: The limits, and then each rule on each tag that it counts. A Declined names the first that does not hold.
+          type: array
+          items:
+            type: object
+            required: [holds, tag, balance, change, atMost]
+            properties:
+              holds: {type: boolean}
+              limit: {type: integer, description: Counted from 0.}
+              rule: {$ref: "#/components/schemas/RuleName"}
+              tag: {type: string}
+              balance: {type: integer, format: int64, description: Before this append.}
+              change: {type: integer}
+              atMost: {type: integer, format: int64}
+        head: {$ref: "#/components/schemas/Position"}
     GroupResult:
       type: object
       required: [results]

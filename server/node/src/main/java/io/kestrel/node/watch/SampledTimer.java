@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -15,27 +16,16 @@ import java.util.stream.IntStream;
  * stride} at random and counts it {@code stride} times, so a quiet node times every call and a busy one stays unbiased.
  */
 final class SampledTimer {
-    private static final long[] BOUNDS_MICROS = {
-        100,
-        250,
-        500,
-        1_000,
-        1_500,
-        2_500,
-        5_000,
-        7_500,
-        10_000,
-        15_000,
-        20_000,
-        30_000,
-        50_000,
-        100_000,
-        250_000,
-        500_000,
-        1_000_000,
-        2_500_000,
-        10_000_000
-    };
+    /**
+     * A percentile can be off by the width of its bucket, so above a millisecond each bound is at most twice the last. Calls
+     * that time out end just after the default 5 s, which is why a bound follows that closely.
+     */
+    private static final long[] BOUNDS_MICROS = DoubleStream.of(
+                    0.1, 0.25, 0.5, 1, 1.5, 2.5, 5, 7.5, 10, 15, 20, 30, 50, 75, 100, 150, 250, 350, 500, 750, 1000, 1500,
+                    2000, 2500, 3000, 4000, 5000, 5250, 7500, 10_000, 15_000, 30_000, 60_000)
+            .mapToLong(millis -> Math.round(millis * 1000))
+            .toArray();
+
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
     private static final int SAMPLES_PER_SECOND = 1000;
 

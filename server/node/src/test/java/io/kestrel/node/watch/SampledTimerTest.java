@@ -29,4 +29,20 @@ class SampledTimerTest {
         assertThat((Long) ((List<?>) Objects.requireNonNull(timer.details().get("counts"))).getFirst())
                 .isBetween(1_800_000L, 2_200_000L);
     }
+
+    /** The console drew 10 s for these, when one bucket went from 2.5 s to 10 s. */
+    @Test
+    void aCallThatTimesOutAfterFiveSecondsIsCountedCloseToThat() {
+        var now = new AtomicLong();
+        var timer = new SampledTimer(now::get);
+        var answer = new CompletableFuture<Boolean>();
+        timer.watch(answer);
+        now.addAndGet(5_003_000_000L);
+        answer.complete(true);
+
+        int bucket = ((List<?>) Objects.requireNonNull(timer.details().get("counts"))).indexOf(1L);
+        var bounds = (List<?>) Objects.requireNonNull(timer.details().get("boundsMicros"));
+        assertThat((Long) bounds.get(bucket - 1)).isGreaterThanOrEqualTo(4_500_000);
+        assertThat((Long) bounds.get(bucket)).isLessThanOrEqualTo(5_500_000);
+    }
 }

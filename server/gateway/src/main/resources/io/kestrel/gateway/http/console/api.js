@@ -4,11 +4,12 @@ import { byId } from "./dom.js";
 
 const TIMEOUT_MILLIS = 8000;
 
+/** A body that is a string is sent as it is. */
 export async function call(path, body) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
-    body: body && JSON.stringify(body),
+    body: typeof body === "string" ? body : JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   });
@@ -16,7 +17,7 @@ export async function call(path, body) {
   byId("sign-in").hidden = !refused;
   if (refused) throw Object.assign(new Error(token ? "That token does not grant read." : "Sign in to see events."), { refused });
   const answer = await response.json();
-  if (!response.ok) throw new Error(answer.message ?? response.statusText);
+  if (!response.ok) throw Object.assign(new Error(answer.message ?? response.statusText), { invalid: answer.error === "invalid" });
   return answer;
 }
 

@@ -15,12 +15,7 @@ export const figure = value => value === null ? "–" : value > 0 && value < 10 
 
 export const numberCell = value => element("td", { class: "number" }, value == null ? "–" : whole(value));
 
-/** A name that searches for itself when clicked. */
-export function chip(kind, name) {
-  const button = element("button", { class: kind === "type" ? "tag blue" : "tag", type: "button", title: name }, name);
-  button.onclick = () => document.dispatchEvent(new CustomEvent("search-for", { detail: { kind, name } }));
-  return button;
-}
+export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);

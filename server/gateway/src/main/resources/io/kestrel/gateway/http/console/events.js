@@ -2,93 +2,117 @@
 // every event, which is far more than a browser can show.
 
 import { call, repeat } from "./api.js";
-import { byId, cell, chip, element, numberCell, whole } from "./dom.js";
-import { parseQuery, spell } from "./query.js";
+import { byId, whole } from "./dom.js";
+import { tagHistory } from "./history.js";
+import { go } from "./links.js";
+import { loneTag, parseQuery } from "./query.js";
+import { SEEK_HINTS, parsePosition, seek } from "./seek.js";
+import { eventTable } from "./table.js";
 
 const PAGE = 25;
 const TAIL_MILLIS = 500;
-const PREVIEW_CHARACTERS = 200;
 
-/** The search on show. An answer to an earlier one is dropped. */
-let current = { text: "" };
+/** What the address asks for, and then its `page`. An answer to an earlier one is dropped. */
+let current = { parameters: {} };
 
 export function startEvents() {
+  const turnTo = place => go("events", { query: current.parameters.query, ...place });
   byId("search").onsubmit = submission => {
     submission.preventDefault();
-    search();
+    go("events", { query: byId("query").value });
   };
-  byId("older").onclick = () => {
-    setLive(false);
-    show({ text: current.text, before: current.oldest });
+  byId("seek").onsubmit = submission => {
+    submission.preventDefault();
+    const by = byId("seek-by").value;
+    // A position or key names events of its own, which the query might hide.
+    go("events", { query: by === "time" ? byId("query").value : "", [by]: byId("seek-to").value });
   };
+  byId("seek-by").onchange = showSeekHint;
+  byId("older").onclick = () => turnTo({ before: current.page.events.at(-1).position });
+  byId("newer").onclick = () => turnTo({ after: current.page.events[0].position });
   byId("live").onclick = () => {
     setLive(!isLive());
-    if (isLive()) search();
+    if (isLive()) turnTo({});
   };
-  document.addEventListener("search-for", ({ detail }) => {
-    byId("query").value = spell(detail.kind, detail.name);
-    search();
-  });
-  search();
-  repeat(TAIL_MILLIS, () => (isLive() && current.settled ? load(current) : null));
+  repeat(TAIL_MILLIS, () => (isLive() && current.settled && !byId("events-page").hidden ? load(current) : null));
 }
 
-export const search = () => show({ text: byId("query").value });
+export function showEvents(parameters) {
+  const by = Object.keys(SEEK_HINTS).find(name => parameters[name]);
+  byId("query").value = parameters.query ?? "";
+  byId("seek-by").value = by ?? byId("seek-by").value;
+  byId("seek-to").value = by ? parameters[by] : "";
+  showSeekHint();
+  if (by || parameters.before || parameters.after) setLive(false);
+  byId("older").disabled = byId("newer").disabled = true;
+  say("Reading…", "quiet");
+  current = { parameters, opened: new Set() };
+  load(current);
+}
+
+const showSeekHint = () => (byId("seek-to").placeholder = SEEK_HINTS[byId("seek-by").value]);
 
 const isLive = () => byId("live").ariaPressed === "true";
 
 const setLive = live => (byId("live").ariaPressed = live);
 
-function show(wanted) {
-  current = wanted;
-  load(wanted);
-}
-
 async function load(wanted) {
   try {
-    const query = parseQuery(wanted.text);
-    const { before, head: after } = wanted;
-    const page = await call("v1/read", { query, after, before, limit: PAGE, backwards: true, consistency: "any" });
-    if (wanted === current) showPage(wanted, page);
+    const query = parseQuery(wanted.parameters.query ?? "");
+    const page = await (wanted.page ? followedPage(query, wanted.page) : firstPage(query, wanted.parameters));
+    const changed = page.events !== wanted.page?.events;
+    const tag = loneTag(query);
+    const history = changed && tag ? await tagHistory(tag, page.events, page.head) : null;
+    if (wanted !== current) return;
+    wanted.page = page;
+    if (changed) draw(wanted, history);
+    byId("older").disabled = !page.hasOlder || !page.events.length;
+    byId("newer").disabled = !page.hasNewer || !page.events.length;
+    const reach = `${page.events.length ? "Newest first" : "Nothing matches"}, as of position ${whole(page.head)} on this node.`;
+    say(page.found ? `${page.found.remark} ${reach}` : reach, page.found ? "" : "quiet");
   } catch (failure) {
     if (wanted !== current) return;
-    if (wanted.head === undefined) byId("events").replaceChildren();
-    byId("older").disabled = true;
+    if (!wanted.page) {
+      byId("events").replaceChildren();
+      byId("tag-card").hidden = true;
+    }
     say(failure.message, "bad");
   } finally {
     wanted.settled = true;
   }
 }
 
-/** A later page of the same search holds only what is new, and goes on top. */
-function showPage(wanted, { events, head, truncated }) {
-  const kept = wanted.head === undefined ? [] : [...byId("events").children];
-  const rows = [...events.map(eventRow), ...kept];
-  wanted.more ||= truncated || rows.length > PAGE;
-  if (events.length || !kept.length) byId("events").replaceChildren(...rows.slice(0, PAGE));
-  wanted.head = head;
-  wanted.oldest = Number(byId("events").lastChild?.dataset.position);
-  byId("older").disabled = !wanted.more;
-  say(`${rows.length ? "Newest first" : "Nothing matches"}, as of position ${whole(head)} on this node.`, "quiet");
+/** A page is read outwards from one place: forwards from there, and backwards from just before. */
+async function firstPage(query, parameters) {
+  const found = await seek(parameters, query);
+  const [from, forwards] =
+    found ? [found.around, Math.ceil(PAGE / 2)]
+    : parameters.after ? [parsePosition(parameters.after) + 1, PAGE]
+    : parameters.before ? [Math.max(1, parsePosition(parameters.before)), 0]
+    : [Number.MAX_SAFE_INTEGER, 0];
+  const queries = [{ query, after: from - 1, limit: forwards }, { query, before: from, limit: PAGE - forwards, backwards: true }];
+  const { results: [newer, older], head } = await call("v1/read", { queries, consistency: "any", atLeast: found?.atLeast });
+  return { events: [...newer.events.reverse(), ...older.events], hasNewer: newer.truncated, hasOlder: older.truncated, head, found };
+}
+
+/** Only what is new is read, and goes on top. */
+async function followedPage(query, page) {
+  const { events, head, truncated } = await call("v1/read", { query, after: page.head, limit: PAGE, backwards: true, consistency: "any" });
+  if (!events.length) return { ...page, head };
+  const all = [...events, ...page.events];
+  return { events: all.slice(0, PAGE), hasOlder: page.hasOlder || truncated || all.length > PAGE, head };
+}
+
+function draw({ page: { events, found }, opened }, history) {
+  if (found?.first) opened.add(found.first);
+  const isMarked = ({ position }) => position >= found?.first && position <= found?.last;
+  byId("tag-card").hidden = !history;
+  byId("tag-card").replaceChildren(...(history?.figures ?? []));
+  byId("events").replaceChildren(events.length ? eventTable(events, { isMarked, opened, columns: history?.columns }) : "");
+  byId("events").querySelector(".marked")?.scrollIntoView({ block: "nearest" });
 }
 
 function say(text, tone) {
   byId("found").textContent = text;
   byId("found").className = tone;
-}
-
-function eventRow(event) {
-  return element("tr", { "data-position": event.position },
-    numberCell(event.position),
-    element("td", { class: "quiet" }, event.timestamp.replace("T", " ").replace("Z", "")),
-    cell(chip("type", event.type)),
-    cell(...event.tags.map(tag => chip("tag", tag))),
-    cell(contents(event)));
-}
-
-function contents(event) {
-  const preview = event.data ?? `base64: ${event.dataBase64}`;
-  const details = element("details", {}, element("summary", {}, preview.slice(0, PREVIEW_CHARACTERS) || "no data"));
-  details.addEventListener("toggle", () => details.append(element("pre", {}, JSON.stringify(event, null, 2))), { once: true });
-  return details;
 }

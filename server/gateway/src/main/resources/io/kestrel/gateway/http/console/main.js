@@ -3,7 +3,9 @@
 import { call, onSignIn, repeat } from "./api.js";
 import { Chart } from "./chart.js";
 import { byId } from "./dom.js";
-import { search, startEvents } from "./events.js";
+import { showEvents, startEvents } from "./events.js";
+import { showExplanation, startExplain } from "./explain.js";
+import { noteHistory, showLinkedPage, startLinks } from "./links.js";
 import { leaderOf, showHealth, showOverview } from "./overview.js";
 import { ratesBetween } from "./rates.js";
 import { RULES_SHOWN, showRules } from "./rules.js";
@@ -32,12 +34,13 @@ async function survey() {
   const millis = performance.now();
   const answer = await call("v1/cluster").catch(failure =>
     failure.refused ? showHealth("needs a token", "warn") : showHealth("this node does not answer", "bad"));
-  document.querySelector("main").classList.toggle("stale", !answer);
+  byId("cluster-page").classList.toggle("stale", !answer);
   const now = answer && { millis, nodes: answer.nodes };
   const rates = now && previous ? ratesBetween(previous, now) : null;
   previous = now;
   charts.forEach(chart => chart.add(millis, rates));
   if (!now) return;
+  noteHistory(now.nodes[0].history);
   showOverview(now.nodes, rates);
   showRules(rules, leaderOf(now.nodes)?.details.rules, rates);
 }
@@ -48,8 +51,10 @@ async function listRules() {
   rules = await call(`v1/rules?consistency=any&limit=${RULES_SHOWN}`).then(list => list.rules, () => rules);
 }
 
-onSignIn(search);
+onSignIn(showLinkedPage);
 startEvents();
 startViews();
+startExplain();
+startLinks({ cluster() {}, events: showEvents, explain: showExplanation });
 repeat(1000, survey);
 repeat(1000, listRules);

@@ -1,6 +1,7 @@
 // The heading, the members and the hottest tags. The first of `nodes` is the one that served the page.
 
-import { byId, cell, chip, element, figure, numberCell, whole } from "./dom.js";
+import { byId, cell, element, figure, numberCell, whole } from "./dom.js";
+import { chip } from "./links.js";
 
 const HOTTEST_SHOWN = 4;
 const ROLE_TONES = { leader: "accent", follower: "blue", candidate: "warn", replica: "quiet" };

@@ -11,6 +11,19 @@ export function spell(kind, name) {
   return plain ? `${kind}=${name}` : JSON.stringify({ items: [{ [`${kind}s`]: [name] }] });
 }
 
+/** A whole query in the short form, or in JSON if it has a name that the short form cannot spell. */
+export function spellQuery(query) {
+  const items = (query.items ?? []).map(({ types, tags }) =>
+    [...(types ?? []).map(type => spell("type", type)), ...(tags ?? []).map(tag => spell("tag", tag))]);
+  if (!items.length || items.some(terms => !terms.length)) return "*";
+  return items.flat().some(term => term.startsWith("{")) ? JSON.stringify(query) : items.map(terms => terms.join(", ")).join(" | ");
+}
+
+/** The tag, if the query asks for all of one tag's events and nothing else. */
+export function loneTag({ items }) {
+  return items?.length === 1 && items[0]?.tags?.length === 1 && !items[0].types?.length ? items[0].tags[0] : undefined;
+}
+
 function parseItem(text) {
   const item = { types: [], tags: [] };
   for (const term of text.split(",")) {

@@ -1,6 +1,7 @@
 // The rules: first those that the leader has applied lately, with their fullest tags, and then others by name.
 
-import { byId, cell, chip, element, figure, numberCell, whole } from "./dom.js";
+import { byId, cell, element, figure, numberCell, whole } from "./dom.js";
+import { chip } from "./links.js";
 
 export const RULES_SHOWN = 8;
 const TAGS_SHOWN = 3;

@@ -1,0 +1,157 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@code /v1/explain} judges apart from the sequencer, so here the two are held against each other. */
+class ExplainTest extends RealProcessTest {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final HttpClient http = closedAfterwards(
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+    private final Random random = new Random(19);
+
+    @Test
+    void itForetellsTheStoresAnswerAndChangesNothing() throws Exception {
+        start(1);
+        KestrelClient client = client();
+        client.admin().setRule(Rule.onPrefix("z-any", "a", 4, "Take").less("Give"));
+        client.admin().setRule(Rule.onPrefix("narrow", "a:", 2, "Take").less("Give", "Other"));
+        client.admin().setRule(Rule.onTag("exact", "a:1", 2, "Take").less("Give"));
+        client.admin().setRule(Rule.onTag("no-prefix", "b", 0, "Take"));
+        List<Map<String, Object>> sent = new ArrayList<>();
+        Set<String> seen = new HashSet<>();
+        for (int i = 0; i < 600; i++) {
+            long head = client.lookUp("unused").head().value();
+            var append = i > 0 && random.nextInt(8) == 0
+                    ? sent.get(random.nextInt(i))
+                    : randomAppend("key-" + (random.nextInt(8) == 0 ? random.nextInt(i + 1) : i), head);
+            sent.add(append);
+            String key = String.valueOf(append.get("key"));
+            KeyLookup before = client.lookUp(key);
+
+            JsonNode explanation = post("explain", append);
+
+            assertThat(client.lookUp(key)).isEqualTo(before);
+            String answer = summaryOfAnswer(post("append", append));
+            assertThat(summaryOfExplanation(explanation)).as("%s", append).isEqualTo(answer);
+            seen.add(answer.split(" ", -1)[0]);
+        }
+        assertThat(seen)
+                .containsExactlyInAnyOrder(
+                        "committed", "duplicate", "key_reused", "closed", "conflict", "limit", "rule", "malformed", "beyond_head");
+    }
+
+    @Test
+    void itsWorkIsBoundedHoweverLargeTheAppend() throws Exception {
+        start(1);
+        client().admin().setRule(Rule.onPrefix("one", "a:", 1, "Take"));
+        var event = Map.of("type", "Take", "tags", List.of("a:1"));
+
+        JsonNode most = post("explain", Map.of("events", Collections.nCopies(1000, event)));
+        JsonNode tooMany = post("explain", Map.of("events", Collections.nCopies(1001, event)));
+
+        assertThat(most.at("/balances/0/change").asInt()).isEqualTo(1000);
+        assertThat(tooMany.path("kind").asText()).isEqualTo("too_large");
+        assertThat(client().lookUp("unused").head()).isEqualTo(Position.START);
+    }
+
+    private Map<String, Object> randomAppend(String key, long head) {
+        Supplier<Object> event = () -> Map.of("type", pick("Take", "Take", "Give", "Other"), "tags", List.of(tag(), tag()));
+        Supplier<Object> clause = () -> Map.of(
+                "query", query("Take", tag()),
+                "after", Math.max(0, head + 1 - random.nextInt(20)),
+                "tolerate", random.nextInt(3));
+        Supplier<Object> limit = () -> {
+            String tag = pick("b:1", "b:2");
+            return Map.of("taken", query("Take", tag), "returned", query("Give", tag), "atMost", random.nextInt(4));
+        };
+        return Map.of(
+                "key", key,
+                "events", several(1 + random.nextInt(3), event),
+                "condition", several(random.nextInt(3), clause),
+                "limits", several(random.nextInt(2), limit));
+    }
+
+    private static String summaryOfAnswer(JsonNode answer) {
+        return switch (answer.path("error").asText()) {
+            case "" -> (answer.get("duplicate").asBoolean() ? "duplicate " : "committed ") + answer.get("first");
+            case "conflict" -> "conflict " + answer.get("clause");
+            case "declined" -> (answer.get("duplicate").asBoolean() ? "closed " : "") + summaryOfBalance(answer);
+            default -> summaryOfInvalid(answer);
+        };
+    }
+
+    private static String summaryOfExplanation(JsonNode explanation) {
+        JsonNode key = explanation.path("key");
+        return switch (explanation.path("wouldBe").asText()) {
+            case "committed" -> "committed " + (explanation.get("head").asLong() + 1);
+            case "duplicate" -> "duplicate " + key.get("first");
+            case "key_reused" -> "key_reused key";
+            case "conflict" -> "conflict " + firstFailing(explanation.get("clauses"));
+            case "declined" ->
+                key.has("declined")
+                        ? "closed " + summaryOfBalance(key.get("declined"))
+                        : summaryOfBalance(explanation.get("balances").get(firstFailing(explanation.get("balances"))));
+            default -> summaryOfInvalid(explanation);
+        };
+    }
+
+    private static String summaryOfBalance(JsonNode broken) {
+        String what = broken.has("rule") ? "rule " + broken.get("rule") : "limit " + broken.get("limit");
+        return "%s %s %s %s".formatted(what, broken.get("tag"), broken.get("balance"), broken.get("atMost"));
+    }
+
+    private static String summaryOfInvalid(JsonNode invalid) {
+        assertThat(invalid.path("error").asText()).as("%s", invalid).isEqualTo("invalid");
+        return invalid.get("kind").asText() + " " + invalid.get("field").asText();
+    }
+
+    private static int firstFailing(JsonNode checks) {
+        return checks.findValuesAsText("holds").indexOf("false");
+    }
+
+    private JsonNode post(String route, Object body) throws IOException, InterruptedException {
+        URI uri = URI.create("http://%s/v1/%s?timeoutMillis=60000".formatted(cluster.nodes().getFirst().spec().http(), route));
+        var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofString(JSON.writeValueAsString(body)));
+        return JSON.readTree(http.send(request.build(), BodyHandlers.ofString()).body());
+    }
+
+    private static Object query(String type, String tag) {
+        return Map.of("items", List.of(Map.of("types", List.of(type), "tags", List.of(tag))));
+    }
+
+    private static List<Object> several(int count, Supplier<Object> each) {
+        return Stream.generate(each).limit(count).toList();
+    }
+
+    private String tag() {
+        return pick("a:1", "a:2", "ab", "b:1", "b:2");
+    }
+
+    private String pick(String... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,169 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.http.Explanation.BalanceCheck;
+import io.kestrel.gateway.http.Explanation.ClauseCheck;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleSet;
+import io.kestrel.model.Selection;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Judges an append by reading alone, so it commits nothing and closes no key. Each count is an ordinary read, which waits
+ * its turn and ends at the call's deadline.
+ */
+final class Explainer {
+    /** How often rules may cover the tags of one append. It bounds the work and memory that the request's size does not. */
+    static final int MOST_COVERINGS = 1000;
+
+    private record RuleOnTag(Rule rule, String tag) {}
+
+    private final Append append;
+    private final Call call;
+    private final Position head;
+
+    private Explainer(Append append, Call call, Position head) {
+        this.append = append;
+        this.call = call;
+        this.head = head;
+    }
+
+    static Explanation explain(Append append, Call call) {
+        Limits.validate(append);
+        KeyLookup key = call.lookUp(append.key(), Consistency.FRESH);
+        var explainer = new Explainer(append, call, key.head());
+        if (key.committed() == null && key.declined() == null) explainer.requireClausesWithinLog();
+        List<BalanceCheck> balances = new ArrayList<>(explainer.limits());
+        balances.addAll(explainer.rules());
+        boolean keyReused = key.committed() instanceof Committed earlier && !explainer.hasSameEventsAs(earlier);
+        return new Explanation(key, keyReused, explainer.clauses(), balances);
+    }
+
+    private void requireClausesWithinLog() {
+        List<Clause> clauses = append.condition().clauses();
+        for (int i = 0; i < clauses.size(); i++) {
+            if (!clauses.get(i).after().isAfter(head)) continue;
+            throw new InvalidRequestException(new Invalid(
+                    Invalid.Kind.BEYOND_HEAD,
+                    "condition[" + i + "].after",
+                    "is %s, but the log ends at %s. Use the head that your read returned."
+                            .formatted(clauses.get(i).after(), head)));
+        }
+    }
+
+    private boolean hasSameEventsAs(Committed earlier) {
+        long before = earlier.first().value() - 1;
+        List<Event> events = append.events();
+        if (earlier.last().value() - before != events.size()) return false;
+        var same = new AtomicBoolean(true);
+        call.scan(
+                call.snapshot(Consistency.atLeast(head)),
+                Selection.events(Query.ALL).after(Position.of(before)).limit(events.size()),
+                (page, _) -> page.forEach(stored -> {
+                    int index = (int) (stored.position().value() - before - 1);
+                    if (!stored.event().sameAs(events.get(index))) same.set(false);
+                }));
+        return same.get();
+    }
+
+    private List<ClauseCheck> clauses() {
+        return append.condition().clauses().stream()
+                .map(clause -> new ClauseCheck(clause, count(clause.query(), clause.after())))
+                .toList();
+    }
+
+    private List<BalanceCheck> limits() {
+        List<BalanceCheck> checks = new ArrayList<>();
+        for (int number = 0; number < append.limits().size(); number++) {
+            Limit limit = append.limits().get(number);
+            long balance = count(limit.taken(), Position.START);
+            if (!limit.returned().items().isEmpty()) balance -= count(limit.returned(), Position.START);
+            checks.add(
+                    new BalanceCheck(null, number, limit.tag(), balance, limit.change(append.events()), limit.atMost()));
+        }
+        return checks;
+    }
+
+    private List<BalanceCheck> rules() {
+        List<BalanceCheck> checks = new ArrayList<>();
+        changesUnder(coveringRules()).forEach((each, change) -> {
+            Rule rule = each.rule();
+            long balance = count(rule.taken(), each.tag()) - count(rule.returned(), each.tag());
+            checks.add(new BalanceCheck(rule, -1, each.tag(), balance, change, rule.atMost()));
+        });
+        return checks;
+    }
+
+    /** In the sequencer's order, so the first that fails is the one that a Declined would name. */
+    private Map<RuleOnTag, Integer> changesUnder(RuleSet rules) {
+        Map<RuleOnTag, Integer> changes = new LinkedHashMap<>();
+        int coverings = 0;
+        for (Event event : append.events()) {
+            for (String tag : event.tags()) {
+                for (Rule rule : rules.covering(tag)) {
+                    requireFew(++coverings);
+                    int change = rule.change(event.type());
+                    if (change != 0) changes.merge(new RuleOnTag(rule, tag), change, Integer::sum);
+                }
+            }
+        }
+        return changes;
+    }
+
+    private RuleSet coveringRules() {
+        NavigableSet<String> tags = new TreeSet<>();
+        append.events().forEach(event -> tags.addAll(event.tags()));
+        RuleSet covering = RuleSet.EMPTY;
+        for (String afterName = ""; ; ) {
+            RuleList page = call.rules(afterName, Consistency.atLeast(head));
+            for (Rule rule : page.rules()) {
+                // If any tag has the rule's prefix, the first that sorts at or after the prefix does.
+                if (tags.ceiling(rule.tag()) instanceof String tag && rule.covers(tag)) covering = covering.with(rule);
+                requireFew(covering.size());
+            }
+            if (!page.truncated()) return covering;
+            afterName = page.rules().getLast().name();
+        }
+    }
+
+    private static void requireFew(int coverings) {
+        if (coverings <= MOST_COVERINGS) return;
+        throw InvalidRequestException.tooLarge(
+                "events",
+                "have tags that rules cover more than %d times, which is too many to explain; try fewer events"
+                        .formatted(MOST_COVERINGS));
+    }
+
+    private long count(List<String> types, String tag) {
+        return types.isEmpty() ? 0 : count(new Query(List.of(new Query.Item(types, List.of(tag)))), Position.START);
+    }
+
+    private long count(Query query, Position after) {
+        if (!head.isAfter(after)) return 0;
+        Selection counted = Selection.count(query).after(after).before(Position.of(head.value() + 1));
+        return call.read(new Read(List.of(counted), Consistency.atLeast(head)))
+                .matches()
+                .getFirst()
+                .count();
+    }
+}

@@ -1,0 +1,76 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Rule;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an append would fare as of {@code key.head()}. The store stops at the first check that fails; this has them all.
+ *
+ * @param keyReused whether the key has committed other events than these
+ * @param balances in the order in which the store judges them
+ */
+record Explanation(KeyLookup key, boolean keyReused, List<ClauseCheck> clauses, List<BalanceCheck> balances) {
+    record ClauseCheck(Clause clause, long matches) {
+        boolean holds() {
+            return matches <= clause.tolerate();
+        }
+    }
+
+    /** @param rule null for a limit, which is known by its number */
+    record BalanceCheck(@Nullable Rule rule, int limit, String tag, long balance, int change, long atMost) {
+        boolean holds() {
+            return Limit.allows(balance, change, atMost);
+        }
+    }
+
+    String answer() {
+        if (key.committed() != null) return keyReused ? "key_reused" : "duplicate";
+        if (key.declined() != null) return "declined";
+        if (!clauses.stream().allMatch(ClauseCheck::holds)) return "conflict";
+        return balances.stream().allMatch(BalanceCheck::holds) ? "committed" : "declined";
+    }
+
+    /** No field is at the top that a careless client could take for an append's answer. */
+    void write(JsonOut out) {
+        out.object(() -> {
+            out.field("wouldBe", answer());
+            out.name("key").object(() -> writeKey(key, out));
+            out.name("clauses").array(() -> clauses.forEach(check -> write(check, out)));
+            out.name("balances").array(() -> balances.forEach(check -> write(check, out)));
+            out.field("head", key.head());
+        });
+    }
+
+    /** The fields that {@code /v1/lookup} has too. */
+    static void writeKey(KeyLookup lookup, JsonOut out) {
+        AppendResult.Committed committed = lookup.committed();
+        out.field("committed", committed != null);
+        if (committed != null) out.field("first", committed.first()).field("last", committed.last());
+        if (lookup.declined() instanceof AppendResult.Declined declined)
+            out.name("declined").object(() -> HttpAnswers.declined(out, declined));
+    }
+
+    private static void write(ClauseCheck check, JsonOut out) {
+        out.object(() -> out.field("holds", check.holds())
+                .field("matches", check.matches())
+                .field("after", check.clause().after())
+                .field("tolerate", check.clause().tolerate()));
+    }
+
+    private static void write(BalanceCheck check, JsonOut out) {
+        out.object(() -> {
+            out.field("holds", check.holds());
+            if (check.rule() instanceof Rule rule) out.field("rule", rule.name());
+            else out.field("limit", check.limit());
+            out.field("tag", check.tag())
+                    .field("balance", check.balance())
+                    .field("change", check.change())
+                    .field("atMost", check.atMost());
+        });
+    }
+}
