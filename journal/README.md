@@ -93,7 +93,8 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [example-application](example-application.md): a seat map that a newcomer can open and copy
 - [umadb-layer](umadb-layer.md): serving UmaDB's clients, which send no key
 - [security](security.md): where tokens live, revoking them on open streams, web pages, private files and the audit log
-- [monitoring](monitoring.md): metrics and a console that fit a small node
+- [monitoring](monitoring.md): metrics and a console that fit a small node, and how it explains an append
+- [forgetting](forgetting.md): why forgetting a fan is a recipe and not a feature
 
 ## Evidence
 

@@ -31,8 +31,9 @@ final class FieldCipher {
         byte[] nonce = randomBytes(NONCE_BYTES);
         try {
             byte[] encrypted = cipher(Cipher.ENCRYPT_MODE, key, nonce, field).doFinal(value.getBytes(UTF_8));
-            ByteBuffer whole =
-                    ByteBuffer.allocate(nonce.length + encrypted.length).put(nonce).put(encrypted);
+            ByteBuffer whole = ByteBuffer.allocate(nonce.length + encrypted.length)
+                    .put(nonce)
+                    .put(encrypted);
             return FORMAT + Base64.getEncoder().encodeToString(whole.array());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot encrypt the field " + field, e);
@@ -40,7 +41,8 @@ final class FieldCipher {
     }
 
     static String decrypt(byte[] key, String field, String text) {
-        byte[] whole = text.startsWith(FORMAT) ? Base64.getDecoder().decode(text.substring(FORMAT.length())) : new byte[0];
+        byte[] whole =
+                text.startsWith(FORMAT) ? Base64.getDecoder().decode(text.substring(FORMAT.length())) : new byte[0];
         if (whole.length < NONCE_BYTES + TAG_BITS / Byte.SIZE)
             throw new IllegalArgumentException("the field " + field + " is not encrypted in a known format");
         try {
@@ -54,7 +56,8 @@ final class FieldCipher {
     private static Cipher cipher(int mode, byte[] key, byte[] startsWithNonce, String field)
             throws GeneralSecurityException {
         Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-        cipher.init(mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BITS, startsWithNonce, 0, NONCE_BYTES));
+        cipher.init(
+                mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BITS, startsWithNonce, 0, NONCE_BYTES));
         cipher.updateAAD(field.getBytes(UTF_8));
         return cipher;
     }

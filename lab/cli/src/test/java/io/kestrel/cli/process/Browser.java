@@ -69,7 +69,8 @@ final class Browser implements AutoCloseable {
     }
 
     void awaitTexts(String selector, String... wanted) {
-        RealProcessTest.await(selector + " to be " + List.of(wanted), () -> texts(selector).equals(List.of(wanted)));
+        RealProcessTest.await(
+                selector + " to be " + List.of(wanted), () -> texts(selector).equals(List.of(wanted)));
     }
 
     boolean isShown(String selector) {

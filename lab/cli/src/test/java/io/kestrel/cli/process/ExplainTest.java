@@ -61,7 +61,15 @@ class ExplainTest extends RealProcessTest {
         }
         assertThat(seen)
                 .containsExactlyInAnyOrder(
-                        "committed", "duplicate", "key_reused", "closed", "conflict", "limit", "rule", "malformed", "beyond_head");
+                        "committed",
+                        "duplicate",
+                        "key_reused",
+                        "closed",
+                        "conflict",
+                        "limit",
+                        "rule",
+                        "malformed",
+                        "beyond_head");
     }
 
     @Test
@@ -79,7 +87,8 @@ class ExplainTest extends RealProcessTest {
     }
 
     private Map<String, Object> randomAppend(String key, long head) {
-        Supplier<Object> event = () -> Map.of("type", pick("Take", "Take", "Give", "Other"), "tags", List.of(tag(), tag()));
+        Supplier<Object> event =
+                () -> Map.of("type", pick("Take", "Take", "Give", "Other"), "tags", List.of(tag(), tag()));
         Supplier<Object> clause = () -> Map.of(
                 "query", query("Take", tag()),
                 "after", Math.max(0, head + 1 - random.nextInt(20)),
@@ -134,7 +143,8 @@ class ExplainTest extends RealProcessTest {
     }
 
     private JsonNode post(String route, Object body) throws IOException, InterruptedException {
-        URI uri = URI.create("http://%s/v1/%s?timeoutMillis=60000".formatted(cluster.nodes().getFirst().spec().http(), route));
+        URI uri = URI.create("http://%s/v1/%s?timeoutMillis=60000"
+                .formatted(cluster.nodes().getFirst().spec().http(), route));
         var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofString(JSON.writeValueAsString(body)));
         return JSON.readTree(http.send(request.build(), BodyHandlers.ofString()).body());
     }

@@ -67,7 +67,8 @@ class ForgettingTest extends RealProcessTest {
                     UUID fan = Fans.fanOf(event);
                     sql.update("DELETE FROM {mailing} WHERE fan = ?", fan);
                     if (event.type().equals(Fans.FORGOTTEN)) return;
-                    Optional<String> address = fans.decrypt(fan, "email", event.data().asText());
+                    Optional<String> address =
+                            fans.decrypt(fan, "email", event.data().asText());
                     if (address.isPresent()) sql.update("INSERT INTO {mailing} VALUES (?, ?)", fan, address.get());
                 });
         committed(client.append(Append.of(emailOf(fans, "bo@example.com"))));
@@ -85,7 +86,10 @@ class ForgettingTest extends RealProcessTest {
                 .as("a field that was encrypted just before")
                 .isInstanceOf(AppendResult.Conflict.class);
         assertThat(client.append(sale("A1", "cy"))).as("her seat stays sold").isInstanceOf(AppendResult.Conflict.class);
-        assertThat(addressesIn(closedAfterwards(mailing.toBuilder().version(2).onBatch(mailing.handler()).start(client, viewDatabase))))
+        assertThat(addressesIn(closedAfterwards(mailing.toBuilder()
+                        .version(2)
+                        .onBatch(mailing.handler())
+                        .start(client, viewDatabase))))
                 .as("a view that is built afterwards")
                 .containsExactly("bo@example.com");
         fans.forget(ada);
@@ -94,8 +98,12 @@ class ForgettingTest extends RealProcessTest {
 
         kestrel("backup", dir.resolve("backup").toString()).succeeded();
         for (Path folder : List.of(cluster.leader().dataDir(), dir.resolve("backup"))) {
-            assertThat(holds(folder, email.data().asText())).as("the ciphertext in %s", folder).isTrue();
-            assertThat(holds(folder, "ada@example.com")).as("her address in %s", folder).isFalse();
+            assertThat(holds(folder, email.data().asText()))
+                    .as("the ciphertext in %s", folder)
+                    .isTrue();
+            assertThat(holds(folder, "ada@example.com"))
+                    .as("her address in %s", folder)
+                    .isFalse();
         }
     }
 
@@ -129,12 +137,14 @@ class ForgettingTest extends RealProcessTest {
         fans.forget(Fans.fanOf(ada));
         cluster.killAllAndLoseSeals();
         Path restored = dir.resolve("restored");
-        CommandRun.of("restore", backup, "--dir", restored.toString(), "--nodes", "1", "--base-port", "0").succeeded();
+        CommandRun.of("restore", backup, "--dir", restored.toString(), "--nodes", "1", "--base-port", "0")
+                .succeeded();
         start(ClusterOptions.in(restored).light());
 
         Fans reopened = Fans.open(client(), keyDatabase);
 
-        List<Event> log = logOfEveryNode().stream().map(stored -> stored.event()).toList();
+        List<Event> log =
+                logOfEveryNode().stream().map(stored -> stored.event()).toList();
         assertThat(log).extracting(Event::type).containsExactly("EmailChanged", Fans.FORGOTTEN);
         assertThat(read(reopened, log.getFirst())).isEmpty();
     }
@@ -155,7 +165,9 @@ class ForgettingTest extends RealProcessTest {
 
         client.admin().setRule(Rule.onPrefix("in-the-way", "fan:", 0, Fans.FORGOTTEN));
         assertThatThrownBy(() -> fans.forget(ada)).hasMessageContaining("not forgotten yet");
-        assertThat(read(fans, email)).as("the key, while no view can hear of it").isPresent();
+        assertThat(read(fans, email))
+                .as("the key, while no view can hear of it")
+                .isPresent();
     }
 
     private DataSource pool(String url) {
@@ -178,7 +190,8 @@ class ForgettingTest extends RealProcessTest {
         List<String> addresses = new ArrayList<>();
         try (Connection connection = viewDatabase.getConnection();
                 Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery("SELECT email FROM mailing_v" + view.view().version() + " ORDER BY email")) {
+                ResultSet rows = statement.executeQuery(
+                        "SELECT email FROM mailing_v" + view.view().version() + " ORDER BY email")) {
             while (rows.next()) addresses.add(rows.getString(1));
         }
         return addresses;

@@ -5,8 +5,23 @@ import java.util.List;
 
 /** The console's files. They hold no data; the page fetches that from the same routes as any client. */
 final class ConsoleRoutes {
-    private static final List<String> SCRIPTS =
-            List.of("main", "api", "dom", "overview", "rules", "views", "rates", "chart", "events", "query", "links", "seek", "history", "table", "json", "explain");
+    private static final List<String> SCRIPTS = List.of(
+            "main",
+            "api",
+            "dom",
+            "overview",
+            "rules",
+            "views",
+            "rates",
+            "chart",
+            "events",
+            "query",
+            "links",
+            "seek",
+            "history",
+            "table",
+            "json",
+            "explain");
 
     /** Events are untrusted, so even markup that slipped into the page could neither run nor call out. */
     private static final String POLICY =

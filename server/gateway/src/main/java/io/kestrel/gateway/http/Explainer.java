@@ -98,8 +98,8 @@ final class Explainer {
             Limit limit = append.limits().get(number);
             long balance = count(limit.taken(), Position.START);
             if (!limit.returned().items().isEmpty()) balance -= count(limit.returned(), Position.START);
-            checks.add(
-                    new BalanceCheck(null, number, limit.tag(), balance, limit.change(append.events()), limit.atMost()));
+            checks.add(new BalanceCheck(
+                    null, number, limit.tag(), balance, limit.change(append.events()), limit.atMost()));
         }
         return checks;
     }

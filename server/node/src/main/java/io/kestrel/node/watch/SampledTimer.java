@@ -21,8 +21,8 @@ final class SampledTimer {
      * that time out end just after the default 5 s, which is why a bound follows that closely.
      */
     private static final long[] BOUNDS_MICROS = DoubleStream.of(
-                    0.1, 0.25, 0.5, 1, 1.5, 2.5, 5, 7.5, 10, 15, 20, 30, 50, 75, 100, 150, 250, 350, 500, 750, 1000, 1500,
-                    2000, 2500, 3000, 4000, 5000, 5250, 7500, 10_000, 15_000, 30_000, 60_000)
+                    0.1, 0.25, 0.5, 1, 1.5, 2.5, 5, 7.5, 10, 15, 20, 30, 50, 75, 100, 150, 250, 350, 500, 750, 1000,
+                    1500, 2000, 2500, 3000, 4000, 5000, 5250, 7500, 10_000, 15_000, 30_000, 60_000)
             .mapToLong(millis -> Math.round(millis * 1000))
             .toArray();
 

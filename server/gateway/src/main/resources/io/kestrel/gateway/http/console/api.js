@@ -17,7 +17,7 @@ export async function call(path, body) {
   byId("sign-in").hidden = !refused;
   if (refused) throw Object.assign(new Error(token ? "That token does not grant read." : "Sign in to see events."), { refused });
   const answer = await response.json();
-  if (!response.ok) throw Object.assign(new Error(answer.message ?? response.statusText), { invalid: answer.error === "invalid" });
+  if (!response.ok) throw Object.assign(new Error(answer.message ?? response.statusText), { kind: answer.kind });
   return answer;
 }
 

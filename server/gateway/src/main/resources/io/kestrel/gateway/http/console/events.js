@@ -3,13 +3,14 @@
 
 import { call, repeat } from "./api.js";
 import { byId, whole } from "./dom.js";
-import { tagHistory } from "./history.js";
+import { rulesCovering, tagHistory } from "./history.js";
 import { go } from "./links.js";
 import { loneTag, parseQuery } from "./query.js";
 import { SEEK_HINTS, parsePosition, seek } from "./seek.js";
 import { eventTable } from "./table.js";
 
 const PAGE = 25;
+const FROM_SOUGHT_ONWARDS = 7;
 const TAIL_MILLIS = 500;
 
 /** What the address asks for, and then its `page`. An answer to an earlier one is dropped. */
@@ -62,7 +63,8 @@ async function load(wanted) {
     const page = await (wanted.page ? followedPage(query, wanted.page) : firstPage(query, wanted.parameters));
     const changed = page.events !== wanted.page?.events;
     const tag = loneTag(query);
-    const history = changed && tag ? await tagHistory(tag, page.events, page.head) : null;
+    if (tag) wanted.covering ??= await rulesCovering(tag);
+    const history = changed && tag ? await tagHistory(tag, wanted.covering, page) : null;
     if (wanted !== current) return;
     wanted.page = page;
     if (changed) draw(wanted, history);
@@ -86,7 +88,7 @@ async function load(wanted) {
 async function firstPage(query, parameters) {
   const found = await seek(parameters, query);
   const [from, forwards] =
-    found ? [found.around, Math.ceil(PAGE / 2)]
+    found ? [found.around, FROM_SOUGHT_ONWARDS]
     : parameters.after ? [parsePosition(parameters.after) + 1, PAGE]
     : parameters.before ? [Math.max(1, parsePosition(parameters.before)), 0]
     : [Number.MAX_SAFE_INTEGER, 0];

@@ -8,6 +8,10 @@ import { eventTable } from "./table.js";
 
 const EVENTS_SHOWN = 5;
 const CLAUSES_WITH_EVENTS = 5;
+/** In characters. Browsers drop an address of a few megabytes. */
+const LONGEST_IN_A_LINK = 100_000;
+/** Not too_large, since an append can be too large to explain and still be valid. */
+const INVALID_KINDS = ["malformed", "beyond_head"];
 const VERDICTS = {
   committed: ["It would commit", "good"],
   duplicate: ["It has committed already", "good"],
@@ -22,18 +26,27 @@ let current = null;
 export function startExplain() {
   byId("explain").onsubmit = submission => {
     submission.preventDefault();
-    go("explain", { append: byId("append").value });
+    const append = byId("append").value;
+    if (append.length <= LONGEST_IN_A_LINK) go("explain", { append });
+    else showExplanation({ append });
+  };
+  // The explanation and the link are of the text that was last explained.
+  byId("append").oninput = () => {
+    byId("explanation").classList.add("stale");
+    byId("share-append").disabled = true;
   };
 }
 
 export async function showExplanation(parameters) {
   current = parameters;
   const { append } = parameters;
+  byId("explanation").classList.remove("stale");
+  byId("share-append").disabled = !append || append.length > LONGEST_IN_A_LINK;
   if (!append) return show([quiet("Paste an append to see what the store would answer now, and which events, limit or rule would stop it.")]);
   byId("append").value = append;
   show([quiet("Checking…")]);
   const parts = await explain(append).catch(failure => [
-    element("h3", { class: failure.invalid ? "bad" : "warn" }, failure.invalid ? "It is invalid" : "It could not be checked"),
+    INVALID_KINDS.includes(failure.kind) ? element("h3", { class: "bad" }, "It is invalid") : element("h3", { class: "warn" }, "It could not be checked"),
     element("p", {}, failure.message),
   ]);
   if (parameters === current) show(parts);

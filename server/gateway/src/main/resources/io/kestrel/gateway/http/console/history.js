@@ -5,9 +5,10 @@ import { element, plural, whole } from "./dom.js";
 
 const RULES_SHOWN = 6;
 
+export const rulesCovering = tag => call(`v1/rules?${new URLSearchParams({ tag, limit: RULES_SHOWN, consistency: "any" })}`);
+
 /** `events` are consecutive events of the tag, newest first. Gives the figures for its card, and a column for each rule. */
-export async function tagHistory(tag, events, head) {
-  const { rules, truncated } = await call(`v1/rules?${new URLSearchParams({ tag, limit: RULES_SHOWN, atLeast: head })}`);
+export async function tagHistory(tag, { rules, truncated }, { events, head }) {
   const types = [...new Set(events.map(event => event.type))].sort();
   const beyondPage = (events[0]?.position ?? 0) + 1;
 
