@@ -149,3 +149,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - On starved cores there was a new term every second or two, which aborted every change of members. A leader that had given way was elected again, and its penalty made it give way again, to a voter that lagged too much to take over. Found by the independent check. See [consensus-core](consensus-core.md#giving-way-in-vain). `FitnessScenariosTest.aLeaderThatGaveWayInVainStaysWhileItCommits` and the two after it
 - A rebuilt view went live by itself although it had parked an event, because the switch trusted a status that was half a second old. `ViewBehaviour.aVersionWithParkedEventsGoesLiveOnlyWhenTold`
 - The TypeScript client could turn Refused into Unknown: a timer that fired early left time for one more attempt, which then timed out. `write.test.ts`, "a back-off that reaches the deadline"
+- The console drew 10 s for a wait of 5 s, because one bucket of the histogram went from 2.5 s to 10 s. Found by a new user. `SampledTimerTest.aCallThatTimesOutAfterFiveSecondsIsCountedCloseToThat`

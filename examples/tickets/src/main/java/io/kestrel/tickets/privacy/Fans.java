@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import javax.sql.DataSource;
 
 /**
@@ -24,6 +25,7 @@ public final class Fans {
     public static final String FORGOTTEN = "FanForgotten";
 
     private static final String TAG_PREFIX = "fan:";
+    private static final Pattern TAG = Pattern.compile(TAG_PREFIX + "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
     private final KestrelClient client;
     private final FanKeys keys;
@@ -46,11 +48,7 @@ public final class Fans {
     }
 
     public static UUID fanOf(Event event) {
-        return event.tags().stream()
-                .filter(tag -> tag.startsWith(TAG_PREFIX))
-                .map(tag -> UUID.fromString(tag.substring(TAG_PREFIX.length())))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("this " + event.type() + " has no fan's tag"));
+        return namedBy(event).orElseThrow(() -> new IllegalArgumentException(event.type() + " has no fan's tag"));
     }
 
     /** For each append of a personal field. A late one would put back into a view what forgetting took out. */
@@ -97,10 +95,18 @@ public final class Fans {
         Set<UUID> onlyInTable = keys.destroyed();
         try (Scan forgotten = client.scan(Selection.events(Query.ofTypes(FORGOTTEN)), Consistency.FRESH)) {
             for (StoredEvent stored : forgotten) {
-                UUID fan = fanOf(stored.event());
-                if (!onlyInTable.remove(fan)) keys.destroy(fan);
+                // A malformed event stays in the log for ever, so it must not stop every start.
+                Optional<UUID> fan = namedBy(stored.event());
+                if (fan.isPresent() && !onlyInTable.remove(fan.get())) keys.destroy(fan.get());
             }
         }
         for (UUID fan : onlyInTable) forget(fan);
+    }
+
+    private static Optional<UUID> namedBy(Event event) {
+        return event.tags().stream()
+                .filter(TAG.asMatchPredicate())
+                .findFirst()
+                .map(tag -> UUID.fromString(tag.substring(TAG_PREFIX.length())));
     }
 }

@@ -37,15 +37,14 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("NullAway.Init")
 class ForgettingTest extends RealProcessTest {
     private KestrelClient client;
+    private PostgresServer postgres;
     private DataSource keyDatabase;
-    private DataSource viewDatabase;
 
     @BeforeEach
-    void startANodeAndTheDatabases() {
+    void startANodeAndADatabase() {
         PostgresServer.reasonToSkip().ifPresent(reason -> abort(reason));
-        PostgresServer postgres = closedAfterwards(PostgresServer.start());
+        postgres = closedAfterwards(PostgresServer.start());
         keyDatabase = pool(postgres.newDatabase());
-        viewDatabase = pool(postgres.newDatabase());
         start(1);
         client = client();
     }
@@ -72,13 +71,14 @@ class ForgettingTest extends RealProcessTest {
                     if (address.isPresent()) sql.update("INSERT INTO {mailing} VALUES (?, ?)", fan, address.get());
                 });
         committed(client.append(Append.of(emailOf(fans, "bo@example.com"))));
+        DataSource viewDatabase = pool(postgres.newDatabase());
         RunningView running = closedAfterwards(mailing.start(client, viewDatabase));
-        assertThat(addressesIn(running)).containsExactly("ada@example.com", "bo@example.com");
+        assertThat(addressesIn(running, viewDatabase)).containsExactly("ada@example.com", "bo@example.com");
         assertThat(fans.register("ada@example.com")).isEqualTo(ada);
 
         fans.forget(ada);
 
-        assertThat(addressesIn(running)).containsExactly("bo@example.com");
+        assertThat(addressesIn(running, viewDatabase)).containsExactly("bo@example.com");
         assertThat(fans.find("ada@example.com")).isEmpty();
         assertThat(fans.decrypt(ada, "email", email.data().asText())).isEmpty();
         assertThatThrownBy(() -> fans.encrypt(ada, "email", "new")).hasMessageContaining("forgotten");
@@ -86,10 +86,8 @@ class ForgettingTest extends RealProcessTest {
                 .as("a field that was encrypted just before")
                 .isInstanceOf(AppendResult.Conflict.class);
         assertThat(client.append(sale("A1", "cy"))).as("her seat stays sold").isInstanceOf(AppendResult.Conflict.class);
-        assertThat(addressesIn(closedAfterwards(mailing.toBuilder()
-                        .version(2)
-                        .onBatch(mailing.handler())
-                        .start(client, viewDatabase))))
+        DataSource later = pool(postgres.newDatabase());
+        assertThat(addressesIn(closedAfterwards(mailing.start(client, later)), later))
                 .as("a view that is built afterwards")
                 .containsExactly("bo@example.com");
         fans.forget(ada);
@@ -115,6 +113,7 @@ class ForgettingTest extends RealProcessTest {
         Event bo = emailOf(fans, "bo@example.com");
         execute(keyDatabase, "CREATE TABLE old_keys AS SELECT * FROM fan_keys");
         Event registeredLater = emailOf(fans, "cy@example.com");
+        committed(client.append(Append.of(Event.of(Fans.FORGOTTEN, "fan:not-an-id"))));
         fans.forget(Fans.fanOf(ada));
         fans.forget(Fans.fanOf(registeredLater));
 
@@ -185,13 +184,12 @@ class ForgettingTest extends RealProcessTest {
         return fans.decrypt(Fans.fanOf(email), "email", email.data().asText());
     }
 
-    private List<String> addressesIn(RunningView view) throws Exception {
+    private List<String> addressesIn(RunningView view, DataSource database) throws Exception {
         assertThat(view.await(client.lastSeen(), PATIENCE)).isTrue();
         List<String> addresses = new ArrayList<>();
-        try (Connection connection = viewDatabase.getConnection();
+        try (Connection connection = database.getConnection();
                 Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery(
-                        "SELECT email FROM mailing_v" + view.view().version() + " ORDER BY email")) {
+                ResultSet rows = statement.executeQuery("SELECT email FROM mailing ORDER BY email")) {
             while (rows.next()) addresses.add(rows.getString(1));
         }
         return addresses;
