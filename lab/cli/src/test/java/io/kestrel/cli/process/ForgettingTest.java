@@ -50,7 +50,7 @@ class ForgettingTest extends RealProcessTest {
     }
 
     @Test
-    void aForgottenFanLeavesTheViewsAndCannotBeReadFromTheLogOrItsBackup() throws Exception {
+    void aForgottenFanLeavesTheViewsAndCannotBeReadFromTheLog() throws Exception {
         new Guide("docs/forgetting.md").requireJavaIsCopiedIn(getClass());
         Fans fans = Fans.open(client, keyDatabase);
         UUID ada = fans.register("ada@example.com");
@@ -94,15 +94,9 @@ class ForgettingTest extends RealProcessTest {
         assertThat(client.count(Query.ofTypes(Fans.FORGOTTEN))).isEqualTo(1);
         assertThat(fans.register("ada@example.com")).isNotEqualTo(ada);
 
-        kestrel("backup", dir.resolve("backup").toString()).succeeded();
-        for (Path folder : List.of(cluster.leader().dataDir(), dir.resolve("backup"))) {
-            assertThat(holds(folder, email.data().asText()))
-                    .as("the ciphertext in %s", folder)
-                    .isTrue();
-            assertThat(holds(folder, "ada@example.com"))
-                    .as("her address in %s", folder)
-                    .isFalse();
-        }
+        Path disk = cluster.leader().dataDir();
+        assertThat(holds(disk, email.data().asText())).as("the ciphertext").isTrue();
+        assertThat(holds(disk, "ada@example.com")).as("her address").isFalse();
     }
 
     /** A crash between the two steps of {@code forget} leaves the same state. */
@@ -145,6 +139,7 @@ class ForgettingTest extends RealProcessTest {
         List<Event> log =
                 logOfEveryNode().stream().map(stored -> stored.event()).toList();
         assertThat(log).extracting(Event::type).containsExactly("EmailChanged", Fans.FORGOTTEN);
+        assertThat(log.getFirst().data()).as("the backup kept it").isEqualTo(ada.data());
         assertThat(read(reopened, log.getFirst())).isEmpty();
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.cli.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -13,6 +15,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
@@ -69,9 +72,36 @@ class HostileReaderTest extends SecureProcessTest {
         String body = WIDE.stream()
                 .collect(Collectors.joining(
                         "\",\"", "{\"atLeast\":1000000,\"query\":{\"items\":[{\"tags\":[\"", "\"]}]}}"));
+        postAndLeave("/v1/read", body);
+    }
+
+    @Test
+    void explanationsOfHugeAppendsCannotFillIt() throws IOException {
+        client().admin().setRule(Rule.onTag("once", "0", 1, "A"));
+        String events = IntStream.range(0, 1000)
+                .mapToObj(event -> IntStream.range(64 * event, 64 * event + 64)
+                        .mapToObj(Integer::toString)
+                        .collect(Collectors.joining("\",\"", "{\"type\":\"A\",\"tags\":[\"", "\"]}")))
+                .collect(Collectors.joining(","));
+        String clauses =
+                String.join(",", Collections.nCopies(1000, "{\"query\":{\"items\":[{\"tags\":[\"a\",\"b\"]}]}}"));
+        String body = "{\"events\":[%s],\"condition\":[%s]}".formatted(events, clauses);
+        committed(client().append(sale("A0", "bo")));
+        assertThat(https(
+                                "POST /v1/explain?timeoutMillis=60000",
+                                secrets().secret(Grant.READ),
+                                body,
+                                HttpResponse.BodyHandlers.ofString())
+                        .body())
+                .contains("\"wouldBe\":\"committed\"");
+
+        postAndLeave("/v1/explain", body);
+    }
+
+    private void postAndLeave(String path, String body) throws IOException {
         byte[] request =
-                "POST /v1/read?timeoutMillis=3600000 HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-                        .formatted(secrets().secret(Grant.READ), body.length(), body)
+                "POST %s?timeoutMillis=3600000 HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(path, secrets().secret(Grant.READ), body.length(), body)
                         .getBytes(StandardCharsets.US_ASCII);
         String[] address = first().spec().http().split(":", 2);
 
