@@ -74,7 +74,11 @@ public final class Archive {
      */
     public static Archive of(UUID history, Kind kind, ObjectStore store, Duration patience) throws IOException {
         var place = new ArchiveObjects(store, "", patience);
-        if (!(find(place) instanceof Archive found)) return new Archive(place, kind, history);
+        if (impatient(place).isEmpty()) return new Archive(place, kind, history);
+        if (!(find(place) instanceof Archive found)) {
+            throw new ArchiveException(
+                    "It is neither empty nor an archive. Nothing was changed. Choose another folder or prefix.");
+        }
         if (!found.history.equals(history)) {
             throw new ArchiveException(
                     "It is a backup of history %s, but this cluster's is %s. Nothing was changed. Keep it, and choose another folder or prefix."
@@ -88,8 +92,7 @@ public final class Archive {
     }
 
     private static @Nullable Archive find(ArchiveObjects place) throws IOException {
-        Duration patience = Collections.min(List.of(place.patience(), PATIENCE_AT_FIRST));
-        List<Root> roots = new ArchiveObjects(place.store(), place.root(), patience).list(Root::parse);
+        List<Root> roots = impatient(place).list(Root::parse);
         if (roots.isEmpty()) return null;
         if (roots.size() > 1) {
             throw new ArchiveException("It holds several archives: %s. Move all but one away."
@@ -99,6 +102,11 @@ public final class Archive {
         if (!root.version.equals(VERSION))
             throw new ArchiveException("This Kestrel is too old for that archive. Run the release that wrote it.");
         return new Archive(place, Kind.valueOf(root.kind.toUpperCase(Locale.ROOT)), UUID.fromString(root.history));
+    }
+
+    private static ArchiveObjects impatient(ArchiveObjects place) {
+        return new ArchiveObjects(
+                place.store(), place.root(), Collections.min(List.of(place.patience(), PATIENCE_AT_FIRST)));
     }
 
     public UUID history() {

@@ -14,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -77,7 +76,7 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
     }
 
     /**
-     * @param parse gives null for a name that is damaged. Passing over that could make the archive look shorter than it is.
+     * @param parse gives null for a name that is not ours, which is left out
      * @param isLast hears of each in order, and may end the list with it
      */
     <T> List<T> list(String after, Function<String, @Nullable T> parse, Predicate<T> isLast) throws IOException {
@@ -85,7 +84,8 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
         for (String last = after; ; ) {
             ObjectStore.Page page = page(last, parse);
             for (String name : page.names()) {
-                T item = Objects.requireNonNull(parse.apply(name));
+                T item = parse.apply(name);
+                if (item == null) continue;
                 found.add(item);
                 if (isLast.test(item)) return found;
             }
@@ -94,18 +94,25 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
         }
     }
 
+    boolean isEmpty() throws IOException {
+        return retrying(() -> store.list(root, "")).names().isEmpty();
+    }
+
+    /**
+     * Leaving out a name that was damaged on its way could make the archive look shorter than it is. So a name counts as a
+     * stranger's only if two listings in a row have it.
+     */
     private ObjectStore.Page page(String after, Function<String, ? extends @Nullable Object> parse) throws IOException {
-        for (int tries = 1; ; tries++) {
+        List<String> strangers = List.of();
+        for (int tries = 0; tries < 2 * MOST_DAMAGED_READS; tries++) {
             ObjectStore.Page page = retrying(() -> store.list(root, after));
             List<String> strange = page.names().stream()
                     .filter(name -> parse.apply(name) == null)
                     .toList();
-            if (strange.isEmpty()) return page;
-            if (tries == MOST_DAMAGED_READS)
-                throw new ArchiveException(
-                        "'%s' is no part of an archive. Nothing was changed. Move it away, or choose an empty folder or prefix."
-                                .formatted(root + strange.getFirst().replaceAll("\\p{Cntrl}", "?")));
+            if (strangers.containsAll(strange)) return page;
+            strangers = strange;
         }
+        throw new IOException("its listings are damaged");
     }
 
     private <T> T retrying(Call<T> call) throws IOException {

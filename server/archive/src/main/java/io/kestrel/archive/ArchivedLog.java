@@ -16,7 +16,7 @@ public final class ArchivedLog {
     static final int MOST_FULL_SEGMENTS = 512;
 
     /**
-     * @param chain the fewest segments that lead from the entry that was asked for as far as possible
+     * @param chain segments that lead from the entry that was asked for as far as possible
      * @param superseded partial segments whose entries are all in one segment of the chain
      * @param hasMore whether the chain may go on, in a further listing
      * @param hasGap whether there are later segments, which the chain does not reach
@@ -40,7 +40,7 @@ public final class ArchivedLog {
                 segment -> segment.isFull() && full.incrementAndGet() == MOST_FULL_SEGMENTS);
         List<ArchivedSegment> chain = new ArrayList<>();
         long reached = index;
-        while (furthestHolding(reached + 1, found).orElse(null) instanceof ArchivedSegment next) {
+        while (bestHolding(reached + 1, found).orElse(null) instanceof ArchivedSegment next) {
             chain.add(next);
             reached = next.last().index();
         }
@@ -54,12 +54,12 @@ public final class ArchivedLog {
                 hasGap);
     }
 
-    private static Optional<ArchivedSegment> furthestHolding(long index, List<ArchivedSegment> segments) {
+    /** A full one wins even over a partial one that goes further, since the next full one is to begin where it ends. */
+    private static Optional<ArchivedSegment> bestHolding(long index, List<ArchivedSegment> segments) {
         return segments.stream()
                 .filter(segment -> segment.holds(index))
-                .max(Comparator.comparingLong(
-                                (ArchivedSegment segment) -> segment.last().index())
-                        .thenComparing(ArchivedSegment::isFull)
+                .max(Comparator.comparing(ArchivedSegment::isFull)
+                        .thenComparingLong(segment -> segment.last().index())
                         .thenComparingLong(ArchivedSegment::bytes));
     }
 

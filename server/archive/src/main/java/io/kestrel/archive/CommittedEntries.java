@@ -10,8 +10,5 @@ public interface CommittedEntries {
 
     Fingerprint fingerprintAt(long index);
 
-    /** What the entry takes in a segment. */
-    long bytesAt(long index);
-
     LogEntry entry(long index);
 }

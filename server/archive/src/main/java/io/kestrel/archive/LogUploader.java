@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.segment.RecordHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,10 +99,12 @@ public final class LogUploader {
         return partial.get(first).before();
     }
 
+    /** Reading the entries in order costs a cold disk less than seeking their headers would. */
     private ArchivedSegment cut(Fingerprint before, long throughIndex) {
         long index = before.index();
         long bytes = 0;
-        while (index < throughIndex && bytes < segmentBytes) bytes += log.bytesAt(++index);
+        while (index < throughIndex && bytes < segmentBytes)
+            bytes += RecordHeader.BYTES + log.entry(++index).payload().length;
         return new ArchivedSegment(requireOwn(before), log.fingerprintAt(index), bytes, bytes >= segmentBytes);
     }
 

@@ -11,9 +11,11 @@ import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,14 @@ class ArchivedLogTest {
         catchUp(idle.getFirst());
         assertThat(readAll()).isEqualTo(log.heads());
         assertThat(store.keysWith(".partial.")).hasSizeLessThan(50);
+    }
+
+    @Test
+    void aVoterWithSmallerSegmentsGoesOnFromALargePartialOne() throws IOException {
+        catchUp(new LogUploader(archived(), log, 1 << 20), 100);
+        catchUp(new LogUploader(archived(), log, 2_000), 100);
+
+        assertThat(readAll()).isEqualTo(log.heads());
     }
 
     @Test
@@ -132,18 +142,29 @@ class ArchivedLogTest {
     }
 
     @Test
-    void aDamagedNameOrByteIsRefused() throws IOException {
+    void aDamagedByteIsRefused() throws IOException {
+        catchUp(new LogUploader(archived(), log, 2_000), 30);
+        byte[] bytes = store.objects.lastEntry().getValue();
+        bytes[bytes.length - 1] ^= 1;
+
+        assertThatThrownBy(this::readAll).hasMessageContaining("damaged after position");
+    }
+
+    @Test
+    void aNameThatIsDamagedInOneListingIsAskedForAgainAndAStrangersFileIsLeftAlone() throws IOException {
+        store.objects.put("notes.txt", new byte[1]);
+        assertThatThrownBy(this::archived).hasMessageContaining("neither empty nor an archive");
+        store.objects.clear();
         catchUp(new LogUploader(archived(), log, 2_000), 30);
         String key = store.objects.lastKey();
-        byte[] bytes = Objects.requireNonNull(store.objects.remove(key));
+        store.objects.put("notes.txt", new byte[1]);
+        store.objects.put(key + ".copy", new byte[1]);
+        catchUp(new LogUploader(archived(), log, 2_000), 1);
 
-        store.objects.put(key.replace("30.", "31."), bytes);
-        assertThatThrownBy(this::readAll).hasMessageContaining("no part of an archive");
-
-        store.objects.pollLastEntry();
-        bytes[bytes.length - 1] ^= 1;
-        store.objects.put(key, bytes);
-        assertThatThrownBy(this::readAll).hasMessageContaining("damaged after position");
+        ArchivedLog archived = archived();
+        store.damagesNextPage = true;
+        assertThat(ArchiveReader.endOf(archived)).isEqualTo(log.fingerprintAt(31));
+        assertThat(readAll()).isEqualTo(log.heads());
     }
 
     @Test
@@ -196,7 +217,12 @@ class ArchivedLogTest {
     }
 
     private void catchUp(LogUploader uploader) throws IOException {
-        while (uploader.findEnd().index() < log.lastIndex()) uploader.uploadNext(log.lastIndex());
+        Set<ArchivedSegment> uploaded = new HashSet<>();
+        while (uploader.findEnd().index() < log.lastIndex()) {
+            assertThat(uploaded.add(uploader.uploadNext(log.lastIndex())))
+                    .as("it uploads something new")
+                    .isTrue();
+        }
     }
 
     private List<ChainHead> readAll() throws IOException {

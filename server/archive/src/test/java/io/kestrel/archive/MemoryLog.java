@@ -56,11 +56,6 @@ final class MemoryLog implements CommittedEntries {
     }
 
     @Override
-    public long bytesAt(long index) {
-        return at(index).header().recordBytes();
-    }
-
-    @Override
     public LogEntry entry(long index) {
         return at(index).entry();
     }

@@ -15,6 +15,7 @@ final class MemoryStore implements ObjectStore {
 
     final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
     Disk.Action between = () -> {};
+    boolean damagesNextPage;
     long bytesPut;
 
     @Override
@@ -38,9 +39,11 @@ final class MemoryStore implements ObjectStore {
                 .takeWhile(key -> key.startsWith(folder))
                 .map(key -> key.substring(folder.length()))
                 .map(name -> name.contains("/") ? name.substring(0, name.indexOf('/') + 1) : name)
+                .map(name -> damagesNextPage ? name.replace("full", "fuel") : name)
                 .distinct()
                 .limit(PAGE_NAMES + 1)
                 .toList();
+        damagesNextPage = false;
         return new Page(names.stream().limit(PAGE_NAMES).toList(), names.size() > PAGE_NAMES);
     }
 

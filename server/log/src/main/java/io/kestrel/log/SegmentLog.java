@@ -166,11 +166,6 @@ public final class SegmentLog implements AutoCloseable {
         return reader.recordInOrder(index, LogReader.Proof.REQUIRED).entry();
     }
 
-    /** What the entry takes in a segment that is not compressed. */
-    public long recordBytesAt(long index) {
-        return reader.header(index, LogReader.Proof.REQUIRED).recordBytes();
-    }
-
     /** The chain after that entry; the origin for index 0. */
     public ChainHead chainAt(long index) {
         return reader.fingerprint(index).chain();

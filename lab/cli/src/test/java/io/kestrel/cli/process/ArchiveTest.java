@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.archive.Archive;
@@ -134,17 +135,16 @@ class ArchiveTest extends RealProcessTest {
         store.delete("log/1000.x");
         store.delete("log/1000.x");
         assertThatThrownBy(() -> store.read("log/1000.x", 0, 1)).isInstanceOf(NoSuchFileException.class);
-        assertThat(CommandRun.of("backup", s3.location("a/b"), "--check")
-                        .endedWith(ExitCode.FAILED)
-                        .err())
-                .contains("no part of an archive");
-
         start(archivingTo(s3.location("c"), options(1))
                 .customise(spec -> spec.plusJvmFlags("-Daws.secretAccessKey=" + TestCredentials.SECRET_KEY + "-old")));
         awaitWarning(cluster.leader(), "403");
         committed(client().append(sale("A1", "ada")));
         assertNoCredentialShows();
 
+        assertThat(kestrel("backup", s3.location("a/b"))
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("neither empty nor an archive");
         kestrel("backup", s3.location("by-hand")).succeeded();
         assertThat(restore(s3.location("by-hand"), "restored", "--nodes", "1")
                         .get("head")
@@ -185,6 +185,31 @@ class ArchiveTest extends RealProcessTest {
         cluster.killAll();
         start(ClusterOptions.in(dir.resolve("restored")).light());
         assertThat(logOfEveryNode()).isEqualTo(log);
+    }
+
+    @Test
+    void aLeaderThatIsLeftAloneUploadsWhatWasCommittedAndNoMore() throws IOException {
+        FaultyBucket bucket = faultyBucket();
+        bucket.suffer(Trouble.FAILS, 100);
+        start(archivingTo(bucket.location(), options(3)));
+        LocalNode leader = cluster.leader();
+        at(leader).settle(sale("A1", "ada"));
+        long entries = lastIndexOf(leader);
+        cluster.allBut(leader).forEach(LocalNode::pause);
+        assertThat(at(leader).handle().append(sale("A2", "bo"), BRIEFLY).join())
+                .isNotInstanceOf(AppendResult.Committed.class);
+        assumeTrue(lastIndexOf(leader) > entries, "the leader had stepped down before the append reached it");
+
+        bucket.heal();
+        await(
+                "the leader to stand in",
+                () -> archiveAt(leader, "uploads").equals("true")
+                        && archiveAt(leader, "lagMs").equals("0"));
+
+        assertThat(restore(bucket.location(), "restored", "--nodes", "1")
+                        .get("head")
+                        .asInt())
+                .isEqualTo(1);
     }
 
     @Test
@@ -371,6 +396,10 @@ class ArchiveTest extends RealProcessTest {
                 .filter(node -> archiveAt(node, "uploads").equals("true"))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private static long lastIndexOf(LocalNode node) {
+        return Long.parseLong(String.valueOf(node.awaitReady().details().get("lastIndex")));
     }
 
     private static String archiveAt(LocalNode node, String figure) {

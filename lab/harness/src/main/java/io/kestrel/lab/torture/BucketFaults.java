@@ -91,7 +91,7 @@ final class BucketFaults implements AutoCloseable {
                 .map(key -> Objects.requireNonNull(ArchivedSegment.parse(key.substring(key.lastIndexOf('/') + 1)), key))
                 .forEach(segment -> neverCommitted.add(segment.last().chain()));
         int ends = neverCommitted.size();
-        var index = new IndexRestorer(archive.indexes());
+        var index = new IndexRestorer(archive.indexes(), narrator);
         var reader = new ArchiveReader(archive.log(), ArchiveReader.START);
         ChainHead head = ChainHead.EMPTY;
         neverCommitted.remove(head);
@@ -103,7 +103,7 @@ final class BucketFaults implements AutoCloseable {
         if (!head.hash().toString().equals(committed)) return "it was read to " + head + ", and not to " + committed;
         if (!neverCommitted.isEmpty()) return "it once held " + neverCommitted + ", which the log does not";
         // A checkpoint may be refused, since the run damages the files that it is made of.
-        long indexed = index.installIn(folder.resolve("restored"), narrator);
+        long indexed = index.installIn(folder.resolve("restored"));
         Disk.deleteTree(folder.resolve("restored"));
         narrator.accept(
                 "the archive has all %,d events, from %,d uploads, and an index of %,d; %,d calls stalled, %,d failed, %,d were damaged"

@@ -130,10 +130,10 @@ public final class RestoreCommand implements Runnable {
                 Objects.requireNonNullElse(
                         through, ArchiveReader.endOf(archive.log()).chain().position()));
         return (folder, point, consumer) -> {
-            var index = new IndexRestorer(archive.indexes());
+            var index = new IndexRestorer(archive.indexes(), output::note);
             point.read(archive.log(), consumer.andThen(index::add));
             job.again("fetching and checking the index of " + folder);
-            return index.installIn(folder, output::note);
+            return index.installIn(folder);
         };
     }
 

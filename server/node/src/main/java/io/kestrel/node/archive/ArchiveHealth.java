@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +51,7 @@ public final class ArchiveHealth {
     /** @param nextMillis the time of the first batch that the archive lacks, which may lie ahead of this clock */
     synchronized void onBehind(ChainHead end, long nextMillis) {
         long known = Math.min(nextMillis, clock.millis());
-        boolean sameBatchAhead = end.equals(archived) && nextMillis > known;
-        if (!sameBatchAhead) completeUntilMillis = known;
+        completeUntilMillis = end.equals(archived) ? Math.min(completeUntilMillis, known) : known;
         archived = end;
     }
 
@@ -82,7 +82,9 @@ public final class ArchiveHealth {
     public static String explain(Throwable failure) {
         boolean speaks = failure instanceof FileSystemException file
                 ? file.getFile() == null
-                : failure instanceof ArchiveException || failure.getClass() == IOException.class;
+                : failure instanceof ArchiveException
+                        || failure instanceof CancellationException
+                        || failure.getClass() == IOException.class;
         String text = speaks ? String.valueOf(failure.getMessage()) : failure.toString();
         return text.endsWith(".") ? text : text + ".";
     }
@@ -108,9 +110,9 @@ public final class ArchiveHealth {
         return details;
     }
 
-    /** The age of the oldest commit that the archive is not known to have. */
+    /** The age of the oldest commit that the archive is not known to have. It is 0 only if there is none. */
     private synchronized long lagMillis(ChainHead head) {
-        return archived.isBefore(head) ? Math.max(0, clock.millis() - completeUntilMillis) : 0;
+        return archived.isBefore(head) ? Math.max(1, clock.millis() - completeUntilMillis) : 0;
     }
 
     private synchronized List<String> failures() {

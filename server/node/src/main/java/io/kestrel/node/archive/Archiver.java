@@ -95,7 +95,7 @@ public final class Archiver implements AutoCloseable {
         } catch (IOException | RuntimeException failure) {
             end = null;
             health.setUploads(false);
-            if (!closed) health.onFailure(ArchiveHealth.Part.LOG, failure);
+            if (state.readiness().isReady()) health.onFailure(ArchiveHealth.Part.LOG, failure);
             return intervalNanos;
         }
         return Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - startNanos));
@@ -104,6 +104,8 @@ public final class Archiver implements AutoCloseable {
     private LogUploader uploaderFor(UUID history) throws IOException {
         long age = System.nanoTime() - listedAllNanos;
         if (uploader != null
+                && archive instanceof Archive known
+                && known.history().equals(history)
                 && age < INTERVALS_PER_FULL_LISTING * options.interval().toNanos()) return uploader;
         archive = null;
         uploader = null;
@@ -116,7 +118,7 @@ public final class Archiver implements AutoCloseable {
         return uploader;
     }
 
-    /** Uploads what was committed when it began, if that falls to this voter. An idle cluster does not call the archive. */
+    /** Uploads what was committed when it began, if that falls to this voter. With nothing new, it does not even list. */
     private void catchUp(LogUploader log) throws IOException {
         long committed = consensus.durableIndex();
         Fingerprint reached = end == null || end.index() < committed ? log.findEnd() : end;
@@ -156,11 +158,6 @@ public final class Archiver implements AutoCloseable {
         @Override
         public Fingerprint fingerprintAt(long index) {
             return log().fingerprintAt(index);
-        }
-
-        @Override
-        public long bytesAt(long index) {
-            return log().recordBytesAt(index);
         }
 
         @Override

@@ -77,7 +77,7 @@ final class CheckpointUploader implements AutoCloseable {
                     && isDue(open.indexes().list(), index)) upload(index, open.indexes());
             health.onSuccess(ArchiveHealth.Part.INDEX);
         } catch (IOException | RuntimeException failure) {
-            if (!closed) health.onFailure(ArchiveHealth.Part.INDEX, failure);
+            if (state.readiness().isReady()) health.onFailure(ArchiveHealth.Part.INDEX, failure);
         }
         return Math.max(
                 options.interval().toNanos(), options.checkpointInterval().toNanos() / LOOKS_PER_INTERVAL);

@@ -4,7 +4,6 @@ import io.kestrel.archive.ArchivedIndex;
 import io.kestrel.archive.ArchivedIndexes;
 import io.kestrel.index.ContentCheck;
 import io.kestrel.index.EventIndex;
-import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -12,6 +11,7 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +23,21 @@ import java.util.function.Consumer;
  */
 public final class IndexRestorer {
     private final ArchivedIndexes indexes;
-    private final List<ArchivedIndex> checkpoints;
+    private final Consumer<String> warn;
+    private final List<ArchivedIndex> checkpoints = new ArrayList<>();
     private final LogDigest digest = new LogDigest();
     private final Map<ChainHead, Long> digests = new HashMap<>();
     private int nextCheckpoint;
 
-    public IndexRestorer(ArchivedIndexes indexes) throws IOException {
+    /** @param warn hears of whatever goes wrong. That costs only time, since the nodes can index the log themselves. */
+    public IndexRestorer(ArchivedIndexes indexes, Consumer<String> warn) {
         this.indexes = indexes;
-        checkpoints = indexes.list();
+        this.warn = warn;
+        try {
+            checkpoints.addAll(indexes.list());
+        } catch (IOException failure) {
+            warn.accept("The index checkpoints cannot be listed: " + ArchiveHealth.explain(failure));
+        }
     }
 
     /** Takes the log's batches in order, from the first. */
@@ -45,7 +52,7 @@ public final class IndexRestorer {
     }
 
     /** Returns the position that the folder's index reaches: 0 if no checkpoint would do. */
-    public long installIn(Path dataFolder, Consumer<String> warn) throws IOException {
+    public long installIn(Path dataFolder) throws IOException {
         Path staging = dataFolder.toAbsolutePath().resolve("index.incoming");
         for (ArchivedIndex checkpoint : checkpoints.reversed()) {
             if (!(digests.get(checkpoint.end()) instanceof Long expected)) continue;
@@ -54,7 +61,7 @@ public final class IndexRestorer {
                 ContentCheck.require(staging, NodeSize.forThisProcess().index(), checkpoint.end(), expected, () -> {});
                 EventIndex.replace(staging.resolveSibling("index"), staging);
                 return checkpoint.end().position();
-            } catch (IOException | DamagedIndexException failure) {
+            } catch (IOException | RuntimeException failure) {
                 warn.accept("The index checkpoint at position %,d is not used: %s"
                         .formatted(checkpoint.end().position(), ArchiveHealth.explain(failure)));
                 Disk.deleteTree(staging);

@@ -19,13 +19,16 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's archive as a source of files. It is believed no more than a voter is. */
 final class ArchiveSource implements CopySource {
     private static final String INDEX_FOLDER = "index";
-    /** A voter is asked instead of an archive that takes longer for one call. */
-    private static final Duration ANSWER_LIMIT = Duration.ofSeconds(10);
+    /** The first call also loads the library, and finds credentials. */
+    private static final Duration LISTING_LIMIT = Duration.ofSeconds(10);
+    /** An archive that is slower than this would hold the node back more than it spares the voters. */
+    private static final Duration RANGE_LIMIT = Duration.ofSeconds(3);
 
     private interface Call<T> {
         T run() throws IOException;
@@ -53,7 +56,7 @@ final class ArchiveSource implements CopySource {
     /** The names of segments do not say whether an entry within one is this node's, so the voters are asked. */
     @Override
     public CompletableFuture<@Nullable SegmentListing> listSegmentsAfter(Fingerprint tip) {
-        CompletableFuture<List<SegmentListing.Item>> found = call(() -> {
+        CompletableFuture<List<SegmentListing.Item>> found = call(LISTING_LIMIT, () -> {
             if (!voters.majorityServesWith(tip).join())
                 throw new CopyFailedException("the voters have not committed that entry");
             ArchivedLog log = archive().log();
@@ -74,7 +77,7 @@ final class ArchiveSource implements CopySource {
 
     @Override
     public CompletableFuture<IndexListing> listIndex(long leastPosition) {
-        return call(() -> {
+        return call(LISTING_LIMIT, () -> {
             ArchivedIndexes indexes = archive().indexes();
             List<ArchivedIndex> checkpoints = indexes.list();
             if (checkpoints.isEmpty() || checkpoints.getLast().end().position() < leastPosition)
@@ -93,8 +96,8 @@ final class ArchiveSource implements CopySource {
     public FileSource filesIn(String folder) {
         opened.keySet().removeIf(key -> key.startsWith(folder + "/"));
         return (name, offset, length) -> opened.computeIfAbsent(
-                        folder + "/" + name, key -> call(Objects.requireNonNull(listed.get(key))))
-                .thenCompose(file -> call(() -> file.read(offset, length)));
+                        folder + "/" + name, key -> call(RANGE_LIMIT, Objects.requireNonNull(listed.get(key))))
+                .thenCompose(file -> call(RANGE_LIMIT, () -> file.read(offset, length)));
     }
 
     @Override
@@ -104,7 +107,7 @@ final class ArchiveSource implements CopySource {
         return Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ofSeconds(1));
     }
 
-    private static <T> CompletableFuture<T> call(Call<T> call) {
+    private static <T> CompletableFuture<T> call(Duration limit, Call<T> call) {
         var answer = new CompletableFuture<T>();
         Thread.ofVirtual().name("kestrel-archive-read").start(() -> {
             try {
@@ -113,6 +116,10 @@ final class ArchiveSource implements CopySource {
                 answer.completeExceptionally(failure);
             }
         });
-        return answer.orTimeout(ANSWER_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+        return answer.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? new CopyFailedException("it answers too slowly")
+                                : failure));
     }
 }
