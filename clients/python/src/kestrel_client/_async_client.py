@@ -1,0 +1,157 @@
+"""The asyncio client."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Iterable
+from contextlib import aclosing, closing
+from typing import Any, Self
+
+import grpc
+
+from . import _calls, _decide, _wire
+from ._base import CHANNEL_OPTIONS, BaseClient
+from ._facts import Fact, Limits, Logic
+from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, StoredEvent
+from ._steps import SUBSCRIBE, Call, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._subscription import Subscription
+
+_EVERYTHING = Query()
+
+
+class AsyncClient(BaseClient[grpc.aio.Channel]):
+    """`Client` for asyncio, with the same methods. It belongs to the event loop on which it is first used.
+
+    Cancelling an `append` or a `decide` does not cancel what it has sent. Give it a key, and `abandon` that afterwards.
+    """
+
+    async def append(
+        self,
+        events: Event | Iterable[Event],
+        *,
+        condition: Iterable[Clause] = (),
+        limits: Iterable[Limit] = (),
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> Committed:
+        """Appends all of the events or none, at most once for the key. Without a key it makes one.
+
+        See `Client.append`.
+        """
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key))
+        return await self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
+
+    async def decide(
+        self,
+        facts: Iterable[Fact[Any]],
+        logic: Logic,
+        *,
+        limits: Limits = (),
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> Committed:
+        """Reads the facts, and appends what `logic` returns unless one of them has changed. If one has, it starts over.
+
+        See `Client.decide`.
+        """
+        return await self._run(_decide.decide(self._cluster, facts, logic, limits, key, self._budget(timeout)))
+
+    async def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
+        """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""
+        return await self._run(_calls.abandon(self._cluster, key, self._budget(timeout)))
+
+    async def look_up(self, key: str, *, timeout: float | None = None) -> Committed | None:
+        """What has committed with this key so far. Unlike `abandon`, None does not mean that nothing will."""
+        return await self._run(_calls.look_up(self._cluster, key, self._budget(timeout)))
+
+    async def read(
+        self,
+        query: Query = _EVERYTHING,
+        *,
+        after: int = 0,
+        before: int | None = None,
+        limit: int | None = None,
+        backwards: bool = False,
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> ReadResult:
+        """Every match between two positions, both exclusive. For more than fit in memory, use `limit` or `subscribe`.
+
+        See `Client.read`.
+        """
+        budget = self._budget(timeout)
+        return await self._run(_calls.read(self._cluster, query, after, before, limit, backwards, at_least, budget))
+
+    async def count(self, query: Query, *, timeout: float | None = None) -> int:
+        """How many events match, by a fresh read."""
+        return await self._run(_calls.count(self._cluster, query, self._budget(timeout)))
+
+    async def subscribe(self, query: Query = _EVERYTHING, *, after: int = 0) -> AsyncGenerator[StoredEvent, None]:
+        """History and then live events, with no gap or duplicate, through any outage, until the client is closed."""
+        async with aclosing(self.deliveries(query, after=after)) as deliveries:
+            async for delivery in deliveries:
+                for event in delivery.events:
+                    yield event
+
+    async def deliveries(self, query: Query = _EVERYTHING, *, after: int = 0) -> AsyncGenerator[Delivery, None]:
+        """As `subscribe`, but in batches that also report progress when nothing matches. It suits checkpoints."""
+        with closing(Subscription(self._cluster, query, after)) as subscription:
+            while delivery := await self._run(subscription.next()):
+                yield delivery
+
+    async def close(self) -> None:
+        """Calls under way end as if their time had run out, and subscriptions end."""
+        for channel in self._channels_to_close():
+            await channel.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def _run(self, steps: Steps[T]) -> T:
+        try:
+            step = next(steps)
+            while True:
+                try:
+                    result = await self._perform(step)
+                except Exception as failure:
+                    step = steps.throw(failure)
+                else:
+                    step = steps.send(result)
+        except StopIteration as done:
+            value: T = done.value
+            return value
+
+    async def _perform(self, step: Step) -> object:
+        try:
+            match step:
+                case Call(address, method, request, metadata, timeout):
+                    call: Any = self._channel(address).unary_unary(method)
+                    return await call(request.SerializeToString(), metadata=metadata, timeout=timeout)
+                case Subscribe(address, request, metadata):
+                    call = self._channel(address).unary_stream(SUBSCRIBE)
+                    return call(request.SerializeToString(), metadata=metadata)
+                case Receive(stream, timeout):
+                    async with asyncio.timeout(timeout):
+                        message = await stream.read()
+                    if not isinstance(message, bytes):
+                        raise Setback("the node ended the stream")
+                    return message
+                case Sleep(seconds):
+                    await asyncio.sleep(seconds)
+                    return None
+        except grpc.RpcError as error:
+            raise explain(error) from None
+        except TimeoutError:
+            raise Setback("the node has gone silent") from None
+        except asyncio.CancelledError:
+            # Closing a channel makes its calls raise this, although nobody has cancelled their tasks.
+            task = asyncio.current_task()
+            if self._cluster.closed and task and not task.cancelling():
+                raise Setback("the client is closed") from None
+            raise
+
+    def _dial(self, address: str) -> grpc.aio.Channel:
+        if self._credentials is None:
+            return grpc.aio.insecure_channel(address, CHANNEL_OPTIONS)
+        return grpc.aio.secure_channel(address, self._credentials, CHANNEL_OPTIONS)

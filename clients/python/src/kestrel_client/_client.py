@@ -1,0 +1,186 @@
+"""The blocking client."""
+
+import queue
+import threading
+import time
+from collections.abc import Generator, Iterable
+from contextlib import closing
+from typing import Any, Self
+
+import grpc
+
+from . import _calls, _decide, _wire
+from ._base import CHANNEL_OPTIONS, BaseClient
+from ._facts import Fact, Limits, Logic
+from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, StoredEvent
+from ._steps import SUBSCRIBE, Call, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._subscription import Subscription
+
+_EVERYTHING = Query()
+
+
+class Client(BaseClient[grpc.Channel]):
+    """A connection to a Kestrel cluster. It is safe to share between threads, and one is enough for a process.
+
+    Every call is retried, on other nodes if need be, until its timeout. Then it raises `Refused`, or `Unknown` if
+    something that it sent may still commit. A bad request raises `Invalid`.
+    """
+
+    def append(
+        self,
+        events: Event | Iterable[Event],
+        *,
+        condition: Iterable[Clause] = (),
+        limits: Iterable[Limit] = (),
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> Committed:
+        """Appends all of the events or none, at most once for the key. Without a key it makes one.
+
+        Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken.
+        """
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key))
+        return self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
+
+    def decide(
+        self,
+        facts: Iterable[Fact[Any]],
+        logic: Logic,
+        *,
+        limits: Limits = (),
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> Committed:
+        """Reads the facts, and appends what `logic` returns unless one of them has changed. If one has, it starts over.
+
+        `logic` says no by raising `Rejected`. It may run several times, so it must have no side effects. `limits` may
+        be a function of the facts too. A `Rejected` or `Declined` is final: nothing has committed with the key, and
+        nothing ever will. If the key has committed already, the decision is made again on the facts as they were then.
+        That returns a `duplicate` if it gives the same events, and otherwise raises `KeyReused`.
+        """
+        return self._run(_decide.decide(self._cluster, facts, logic, limits, key, self._budget(timeout)))
+
+    def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
+        """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""
+        return self._run(_calls.abandon(self._cluster, key, self._budget(timeout)))
+
+    def look_up(self, key: str, *, timeout: float | None = None) -> Committed | None:
+        """What has committed with this key so far. Unlike `abandon`, None does not mean that nothing will."""
+        return self._run(_calls.look_up(self._cluster, key, self._budget(timeout)))
+
+    def read(
+        self,
+        query: Query = _EVERYTHING,
+        *,
+        after: int = 0,
+        before: int | None = None,
+        limit: int | None = None,
+        backwards: bool = False,
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> ReadResult:
+        """Every match between two positions, both exclusive. For more than fit in memory, use `limit` or `subscribe`.
+
+        A read includes every append that was acknowledged before it began. With `at_least`, which may be 0, it need
+        only reach that position and all that this client has written or seen.
+        """
+        budget = self._budget(timeout)
+        return self._run(_calls.read(self._cluster, query, after, before, limit, backwards, at_least, budget))
+
+    def count(self, query: Query, *, timeout: float | None = None) -> int:
+        """How many events match, by a fresh read."""
+        return self._run(_calls.count(self._cluster, query, self._budget(timeout)))
+
+    def subscribe(self, query: Query = _EVERYTHING, *, after: int = 0) -> Generator[StoredEvent, None, None]:
+        """History and then live events, with no gap or duplicate, through any outage, until the client is closed."""
+        with closing(self.deliveries(query, after=after)) as deliveries:
+            for delivery in deliveries:
+                yield from delivery.events
+
+    def deliveries(self, query: Query = _EVERYTHING, *, after: int = 0) -> Generator[Delivery, None, None]:
+        """As `subscribe`, but in batches that also report progress when nothing matches. It suits checkpoints."""
+        with closing(Subscription(self._cluster, query, after)) as subscription:
+            while delivery := self._run(subscription.next()):
+                yield delivery
+
+    def close(self) -> None:
+        """Calls under way end as if their time had run out, and subscriptions end."""
+        for channel in self._channels_to_close():
+            channel.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _run(self, steps: Steps[T]) -> T:
+        try:
+            step = next(steps)
+            while True:
+                try:
+                    result = self._perform(step)
+                except Exception as failure:
+                    step = steps.throw(failure)
+                else:
+                    step = steps.send(result)
+        except StopIteration as done:
+            value: T = done.value
+            return value
+
+    def _perform(self, step: Step) -> object:
+        try:
+            match step:
+                case Call(address, method, request, metadata, timeout):
+                    call: Any = self._channel(address).unary_unary(method)
+                    return call(request.SerializeToString(), metadata=metadata, timeout=timeout)
+                case Subscribe(address, request, metadata):
+                    call = self._channel(address).unary_stream(SUBSCRIBE)
+                    return _Stream(call(request.SerializeToString(), metadata=metadata))
+                case Receive(stream, timeout):
+                    return stream.receive(timeout)
+                case Sleep(seconds):
+                    time.sleep(seconds)
+                    return None
+        except grpc.RpcError as error:
+            raise explain(error) from None
+        except ValueError:
+            if self._cluster.closed:
+                raise Setback("the client is closed") from None
+            raise
+
+    def _dial(self, address: str) -> grpc.Channel:
+        if self._credentials is None:
+            return grpc.insecure_channel(address, CHANNEL_OPTIONS)
+        return grpc.secure_channel(address, self._credentials, CHANNEL_OPTIONS)
+
+
+class _Stream:
+    """gRPC cannot wait for one message with a timeout, so a thread does the waiting. It reads only when it is asked."""
+
+    def __init__(self, call: Any) -> None:
+        self._call = call
+        self._wanted: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        self._arrived: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
+        threading.Thread(target=self._read, name="kestrel-subscription", daemon=True).start()
+
+    def receive(self, timeout: float) -> bytes:
+        self._wanted.put(True)
+        try:
+            message = self._arrived.get(timeout=timeout)
+        except queue.Empty:
+            raise Setback("the node has gone silent") from None
+        if isinstance(message, Exception):
+            raise message
+        return message
+
+    def cancel(self) -> None:
+        self._call.cancel()
+        self._wanted.put(False)
+
+    def _read(self) -> None:
+        while self._wanted.get():
+            try:
+                self._arrived.put(next(self._call, Setback("the node ended the stream")))
+            except Exception as failure:
+                self._arrived.put(failure)

@@ -1,0 +1,71 @@
+"""Reads facts, runs the application's logic, and appends on the condition that the facts still hold."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from . import _calls, _wire
+from ._cluster import Cluster
+from ._errors import Conflict, KeyReused, Refused, Rejected, Unknown
+from ._facts import Fact, Facts, Limits, Logic
+from ._model import Committed, Event
+from ._proto import store_pb2 as pb
+from ._steps import Budget, Steps
+
+
+def decide(
+    cluster: Cluster, given: Iterable[Fact[Any]], logic: Logic, limits: Limits, own_key: str | None, budget: Budget
+) -> Steps[Committed]:
+    key = _wire.key(own_key)
+    facts = list(given)
+    # Every round needs them, and an iterator would be empty after the first.
+    limits = limits if callable(limits) else list(limits)
+    while True:
+        # A "no" appends nothing, so no condition guards it. It stands because this read is fresh.
+        found = pb.ReadResult()
+        if facts:
+            found = yield from _calls.select(cluster, [fact._selection for fact in facts], None, budget)
+        values = Facts(dict(zip(facts, found.matches, strict=True)))
+        try:
+            events = _wire.listed(logic(values))
+            bounds = list(limits(values)) if callable(limits) else limits
+        except Rejected:
+            # Each attempt with a key of our own has had a Conflict, after which no copy of it can commit.
+            # A caller's key may be on its way from an earlier call, or have committed already.
+            earlier = None if own_key is None else (yield from _calls.abandon(cluster, key, budget))
+            if earlier is None:
+                raise
+            break
+        condition = [pb.Clause(query=fact._selection.query, after=found.head) for fact in facts]
+        try:
+            return (yield from _calls.settle(cluster, _wire.append(events, condition, bounds, key), budget))
+        except Conflict:
+            yield budget.pause()
+        except KeyReused:
+            # The events may differ only because the facts do now, as the next invoice number does.
+            earlier = None
+            break
+    try:
+        earlier = earlier or (yield from _calls.look_up(cluster, key, budget))
+        if earlier and (yield from _committed_by_this_decision(cluster, facts, logic, earlier, budget)):
+            return Committed(earlier.first, earlier.last, duplicate=True)
+    except Refused as refused:
+        raise Unknown(key, f"the key has committed, but its events could not be read: {refused}") from refused
+    raise KeyReused("KEY_REUSED", "key", f"{key!r} has committed events that this decision does not append")
+
+
+def _committed_by_this_decision(
+    cluster: Cluster, facts: list[Fact[Any]], logic: Logic, earlier: Committed, budget: Budget
+) -> Steps[bool]:
+    """If it was, its condition made its facts true just before those events. Deciding on them gives the same events."""
+    selections = [_calls.before(fact._selection, earlier.first) for fact in facts]
+    selections.append(pb.Selection(after=earlier.first - 1, before=earlier.last + 1))
+    *then, committed = (yield from _calls.select(cluster, selections, earlier.last, budget)).matches
+    try:
+        events = _wire.listed(logic(Facts(dict(zip(facts, then, strict=True)))))
+    except Rejected:
+        return False
+    return [_content(e) for e in events] == [_content(_wire.stored(e).event) for e in committed.events]
+
+
+def _content(event: Event) -> tuple[object, ...]:
+    return event.type, set(event.tags), event.data, event.id, event.metadata

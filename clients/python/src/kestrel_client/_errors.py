@@ -1,0 +1,79 @@
+"""Every answer but Committed is an exception, so that none can be mistaken for a success."""
+
+from dataclasses import dataclass
+
+
+class KestrelError(Exception):
+    """The base of this package's exceptions."""
+
+
+@dataclass(eq=False)
+class Conflict(KestrelError):
+    """The event at `position` breaks this clause, counted from 0. No copy of the request can ever commit."""
+
+    clause: int
+    position: int
+
+    def __str__(self) -> str:
+        return f"the event at position {self.position} breaks clause {self.clause} of the condition"
+
+
+@dataclass(eq=False)
+class Declined(KestrelError):
+    """It would break a `limit`, counted from 0, or a `rule`. With neither, its key was abandoned.
+
+    This is final for the key. Whatever is sent with it later is Declined as a `duplicate`, with this same reason.
+    """
+
+    limit: int | None
+    rule: str | None
+    tag: str
+    balance: int
+    at_most: int
+    position: int
+    duplicate: bool
+
+    def __str__(self) -> str:
+        if self.limit is None and self.rule is None:
+            return f"the key was abandoned at position {self.position}"
+        cause = f"limit {self.limit}" if self.rule is None else f"rule {self.rule!r}"
+        subject = f"the balance of {self.tag}" if self.tag else "its balance"
+        return f"{cause} keeps {subject} between 0 and {self.at_most}, and it was {self.balance}"
+
+
+class Rejected(KestrelError):
+    """A decision's own "no". Raise it, or a subclass, in the function given to `decide`, which first makes it final."""
+
+
+class Refused(KestrelError):
+    """Time ran out, and nothing that this call sent can commit. It says nothing of earlier calls with the same key."""
+
+
+@dataclass(eq=False)
+class Unknown(KestrelError):
+    """It may or may not commit. Make the same call with this `key` to settle it, or abandon the key."""
+
+    key: str
+    reason: str
+
+    def __str__(self) -> str:
+        return f"the outcome for key {self.key!r} is unknown: {self.reason}"
+
+
+@dataclass(eq=False)
+class Invalid(KestrelError):
+    """The request is wrong, and `message` says how to fix `field`.
+
+    `kind` is MALFORMED, TOO_LARGE, KEY_REUSED, BEYOND_HEAD, OTHER_HISTORY, UNAUTHENTICATED or FORBIDDEN.
+    """
+
+    kind: str
+    field: str
+    message: str
+
+    def __str__(self) -> str:
+        return f"{self.field}: {self.message}" if self.field else self.message
+
+
+class KeyReused(Invalid):
+    """The key has committed other events. This call appended nothing."""

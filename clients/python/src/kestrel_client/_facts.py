@@ -1,0 +1,66 @@
+"""What a decision needs to know."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any, Generic, TypeAlias, TypeVar
+
+from . import _wire
+from ._model import Event, Limit, Query
+from ._proto import store_pb2 as pb
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+
+@dataclass(frozen=True, eq=False)
+class Fact(Generic[T]):
+    """Something drawn from the events that match one query. Make one with `exists`, `count`, `latest` or `events`.
+
+    The decision's append commits only if no further event has matched that query, so the fact is still true then.
+    """
+
+    _selection: pb.Selection
+    _meaning: Callable[[pb.Matches], T]
+
+    @staticmethod
+    def exists(query: Query) -> Fact[bool]:
+        """Whether any event matches."""
+        return Fact.latest(query).map(lambda event: event is not None)
+
+    @staticmethod
+    def count(query: Query) -> Fact[int]:
+        """How many events match. It reads none of them."""
+        return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.COUNT), lambda found: found.count)
+
+    @staticmethod
+    def latest(query: Query) -> Fact[Event | None]:
+        """The newest matching event. It costs the same however long the history is."""
+        newest = pb.Selection(query=_wire.query(query), mode=pb.Selection.BACKWARDS, limit=1)
+        return Fact(newest, lambda found: _wire.stored(found.events[0]).event if found.events else None)
+
+    @staticmethod
+    def events(query: Query) -> Fact[list[Event]]:
+        """Every matching event, oldest first."""
+        return Fact(pb.Selection(query=_wire.query(query)), lambda found: [_wire.stored(e).event for e in found.events])
+
+    def map(self, conversion: Callable[[T], U]) -> Fact[U]:
+        """The same fact in another form, such as state folded from its events."""
+        return Fact(self._selection, lambda found: conversion(self._meaning(found)))
+
+
+class Facts:
+    """The values of a decision's facts, all as of one position: `facts[sold]`."""
+
+    def __init__(self, found: Mapping[Fact[Any], pb.Matches]) -> None:
+        self._found = found
+
+    def __getitem__(self, fact: Fact[T]) -> T:
+        if fact not in self._found:
+            raise KeyError("this fact is not among those given to decide")
+        return fact._meaning(self._found[fact])
+
+
+Logic: TypeAlias = Callable[[Facts], Event | Iterable[Event]]
+Limits: TypeAlias = Iterable[Limit] | Callable[[Facts], Iterable[Limit]]

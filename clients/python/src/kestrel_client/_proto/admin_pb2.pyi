@@ -1,0 +1,184 @@
+from google.protobuf import struct_pb2 as _struct_pb2
+from . import store_pb2 as _store_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class StatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class NodeStatus(_message.Message):
+    __slots__ = ("node", "role", "ready", "leader", "head", "term", "history", "waiting_for", "members", "details")
+    class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        FOLLOWER: _ClassVar[NodeStatus.Role]
+        LEADER: _ClassVar[NodeStatus.Role]
+        CANDIDATE: _ClassVar[NodeStatus.Role]
+        REPLICA: _ClassVar[NodeStatus.Role]
+    FOLLOWER: NodeStatus.Role
+    LEADER: NodeStatus.Role
+    CANDIDATE: NodeStatus.Role
+    REPLICA: NodeStatus.Role
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    READY_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    WAITING_FOR_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    DETAILS_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    role: NodeStatus.Role
+    ready: bool
+    leader: str
+    head: int
+    term: int
+    history: str
+    waiting_for: str
+    members: _containers.RepeatedCompositeFieldContainer[Member]
+    details: _struct_pb2.Struct
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[NodeStatus.Role, str]] = ..., ready: bool = ..., leader: _Optional[str] = ..., head: _Optional[int] = ..., term: _Optional[int] = ..., history: _Optional[str] = ..., waiting_for: _Optional[str] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., details: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+
+class Member(_message.Message):
+    __slots__ = ("id", "peer_address", "grpc_address", "http_address", "voter")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PEER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    GRPC_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    VOTER_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    peer_address: str
+    grpc_address: str
+    http_address: str
+    voter: bool
+    def __init__(self, id: _Optional[str] = ..., peer_address: _Optional[str] = ..., grpc_address: _Optional[str] = ..., http_address: _Optional[str] = ..., voter: bool = ...) -> None: ...
+
+class InitRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Founded(_message.Message):
+    __slots__ = ("history",)
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    history: str
+    def __init__(self, history: _Optional[str] = ...) -> None: ...
+
+class AddVoterRequest(_message.Message):
+    __slots__ = ("id", "peer_address")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PEER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    peer_address: str
+    def __init__(self, id: _Optional[str] = ..., peer_address: _Optional[str] = ...) -> None: ...
+
+class RemoveVoterRequest(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class TransferLeaderRequest(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class VouchRequest(_message.Message):
+    __slots__ = ("accept_loss",)
+    ACCEPT_LOSS_FIELD_NUMBER: _ClassVar[int]
+    accept_loss: bool
+    def __init__(self, accept_loss: bool = ...) -> None: ...
+
+class VerifyRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Verification(_message.Message):
+    __slots__ = ("node", "head", "hash", "agreed", "bytes_read", "repaired", "problems")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    HASH_FIELD_NUMBER: _ClassVar[int]
+    AGREED_FIELD_NUMBER: _ClassVar[int]
+    BYTES_READ_FIELD_NUMBER: _ClassVar[int]
+    REPAIRED_FIELD_NUMBER: _ClassVar[int]
+    PROBLEMS_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    head: int
+    hash: str
+    agreed: bool
+    bytes_read: int
+    repaired: _containers.RepeatedScalarFieldContainer[str]
+    problems: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, node: _Optional[str] = ..., head: _Optional[int] = ..., hash: _Optional[str] = ..., agreed: bool = ..., bytes_read: _Optional[int] = ..., repaired: _Optional[_Iterable[str]] = ..., problems: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class BatchesRequest(_message.Message):
+    __slots__ = ("history", "after", "fresh")
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    FRESH_FIELD_NUMBER: _ClassVar[int]
+    history: str
+    after: bytes
+    fresh: bool
+    def __init__(self, history: _Optional[str] = ..., after: _Optional[bytes] = ..., fresh: bool = ...) -> None: ...
+
+class BatchPage(_message.Message):
+    __slots__ = ("batches", "head_hash")
+    BATCHES_FIELD_NUMBER: _ClassVar[int]
+    HEAD_HASH_FIELD_NUMBER: _ClassVar[int]
+    batches: _containers.RepeatedScalarFieldContainer[bytes]
+    head_hash: str
+    def __init__(self, batches: _Optional[_Iterable[bytes]] = ..., head_hash: _Optional[str] = ...) -> None: ...
+
+class RuleChange(_message.Message):
+    __slots__ = ("set", "remove", "key")
+    SET_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    set: _store_pb2.Rule
+    remove: str
+    key: str
+    def __init__(self, set: _Optional[_Union[_store_pb2.Rule, _Mapping]] = ..., remove: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
+
+class RuleChanged(_message.Message):
+    __slots__ = ("position",)
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    def __init__(self, position: _Optional[int] = ...) -> None: ...
+
+class CheckRuleRequest(_message.Message):
+    __slots__ = ("rule", "after")
+    RULE_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    rule: _store_pb2.Rule
+    after: str
+    def __init__(self, rule: _Optional[_Union[_store_pb2.Rule, _Mapping]] = ..., after: _Optional[str] = ...) -> None: ...
+
+class RuleViolations(_message.Message):
+    __slots__ = ("head", "violations", "checked", "resume_after")
+    class Violation(_message.Message):
+        __slots__ = ("tag", "balance")
+        TAG_FIELD_NUMBER: _ClassVar[int]
+        BALANCE_FIELD_NUMBER: _ClassVar[int]
+        tag: str
+        balance: int
+        def __init__(self, tag: _Optional[str] = ..., balance: _Optional[int] = ...) -> None: ...
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    VIOLATIONS_FIELD_NUMBER: _ClassVar[int]
+    CHECKED_FIELD_NUMBER: _ClassVar[int]
+    RESUME_AFTER_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    violations: _containers.RepeatedCompositeFieldContainer[RuleViolations.Violation]
+    checked: int
+    resume_after: str
+    def __init__(self, head: _Optional[int] = ..., violations: _Optional[_Iterable[_Union[RuleViolations.Violation, _Mapping]]] = ..., checked: _Optional[int] = ..., resume_after: _Optional[str] = ...) -> None: ...
+
+class Done(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...

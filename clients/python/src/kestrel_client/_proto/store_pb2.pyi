@@ -1,0 +1,476 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Event(_message.Message):
+    __slots__ = ("type", "tags", "data", "id", "metadata")
+    class MetadataEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    type: str
+    tags: _containers.RepeatedScalarFieldContainer[str]
+    data: bytes
+    id: str
+    metadata: _containers.ScalarMap[str, str]
+    def __init__(self, type: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., data: _Optional[bytes] = ..., id: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
+
+class StoredEvent(_message.Message):
+    __slots__ = ("position", "timestamp_millis", "event")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    EVENT_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    timestamp_millis: int
+    event: Event
+    def __init__(self, position: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., event: _Optional[_Union[Event, _Mapping]] = ...) -> None: ...
+
+class Query(_message.Message):
+    __slots__ = ("items",)
+    ITEMS_FIELD_NUMBER: _ClassVar[int]
+    items: _containers.RepeatedCompositeFieldContainer[QueryItem]
+    def __init__(self, items: _Optional[_Iterable[_Union[QueryItem, _Mapping]]] = ...) -> None: ...
+
+class QueryItem(_message.Message):
+    __slots__ = ("types", "tags")
+    TYPES_FIELD_NUMBER: _ClassVar[int]
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    types: _containers.RepeatedScalarFieldContainer[str]
+    tags: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, types: _Optional[_Iterable[str]] = ..., tags: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Clause(_message.Message):
+    __slots__ = ("query", "after", "tolerate")
+    QUERY_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    TOLERATE_FIELD_NUMBER: _ClassVar[int]
+    query: Query
+    after: int
+    tolerate: int
+    def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., tolerate: _Optional[int] = ...) -> None: ...
+
+class Limit(_message.Message):
+    __slots__ = ("taken", "returned", "at_most")
+    TAKEN_FIELD_NUMBER: _ClassVar[int]
+    RETURNED_FIELD_NUMBER: _ClassVar[int]
+    AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    taken: Query
+    returned: Query
+    at_most: int
+    def __init__(self, taken: _Optional[_Union[Query, _Mapping]] = ..., returned: _Optional[_Union[Query, _Mapping]] = ..., at_most: _Optional[int] = ...) -> None: ...
+
+class Append(_message.Message):
+    __slots__ = ("events", "condition", "key", "wants_missed", "limits", "never_sent")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    WANTS_MISSED_FIELD_NUMBER: _ClassVar[int]
+    LIMITS_FIELD_NUMBER: _ClassVar[int]
+    NEVER_SENT_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[Event]
+    condition: _containers.RepeatedCompositeFieldContainer[Clause]
+    key: str
+    wants_missed: bool
+    limits: _containers.RepeatedCompositeFieldContainer[Limit]
+    never_sent: bool
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., condition: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., key: _Optional[str] = ..., wants_missed: bool = ..., limits: _Optional[_Iterable[_Union[Limit, _Mapping]]] = ..., never_sent: bool = ...) -> None: ...
+
+class Abandon(_message.Message):
+    __slots__ = ("key",)
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    def __init__(self, key: _Optional[str] = ...) -> None: ...
+
+class Group(_message.Message):
+    __slots__ = ("shared", "members")
+    SHARED_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    shared: _containers.RepeatedCompositeFieldContainer[Clause]
+    members: _containers.RepeatedCompositeFieldContainer[Append]
+    def __init__(self, shared: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., members: _Optional[_Iterable[_Union[Append, _Mapping]]] = ...) -> None: ...
+
+class AppendResult(_message.Message):
+    __slots__ = ("committed", "conflict", "refused", "unknown", "invalid", "declined", "key")
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    CONFLICT_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    INVALID_FIELD_NUMBER: _ClassVar[int]
+    DECLINED_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    committed: Committed
+    conflict: Conflict
+    refused: Refused
+    unknown: Unknown
+    invalid: Invalid
+    declined: Declined
+    key: str
+    def __init__(self, committed: _Optional[_Union[Committed, _Mapping]] = ..., conflict: _Optional[_Union[Conflict, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., unknown: _Optional[_Union[Unknown, _Mapping]] = ..., invalid: _Optional[_Union[Invalid, _Mapping]] = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., key: _Optional[str] = ...) -> None: ...
+
+class GroupResult(_message.Message):
+    __slots__ = ("results",)
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[AppendResult]
+    def __init__(self, results: _Optional[_Iterable[_Union[AppendResult, _Mapping]]] = ...) -> None: ...
+
+class Committed(_message.Message):
+    __slots__ = ("first", "last", "duplicate")
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    first: int
+    last: int
+    duplicate: bool
+    def __init__(self, first: _Optional[int] = ..., last: _Optional[int] = ..., duplicate: bool = ...) -> None: ...
+
+class Conflict(_message.Message):
+    __slots__ = ("broken_clause", "failed_member", "missed")
+    BROKEN_CLAUSE_FIELD_NUMBER: _ClassVar[int]
+    FAILED_MEMBER_FIELD_NUMBER: _ClassVar[int]
+    MISSED_FIELD_NUMBER: _ClassVar[int]
+    broken_clause: BrokenClause
+    failed_member: int
+    missed: Missed
+    def __init__(self, broken_clause: _Optional[_Union[BrokenClause, _Mapping]] = ..., failed_member: _Optional[int] = ..., missed: _Optional[_Union[Missed, _Mapping]] = ...) -> None: ...
+
+class BrokenClause(_message.Message):
+    __slots__ = ("clause", "position")
+    CLAUSE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    clause: int
+    position: int
+    def __init__(self, clause: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
+
+class Missed(_message.Message):
+    __slots__ = ("events", "head", "truncated")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
+    head: int
+    truncated: bool
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., head: _Optional[int] = ..., truncated: bool = ...) -> None: ...
+
+class Declined(_message.Message):
+    __slots__ = ("limit", "rule", "abandoned", "tag", "balance", "at_most", "position", "duplicate")
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    RULE_FIELD_NUMBER: _ClassVar[int]
+    ABANDONED_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    BALANCE_FIELD_NUMBER: _ClassVar[int]
+    AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    limit: int
+    rule: str
+    abandoned: bool
+    tag: str
+    balance: int
+    at_most: int
+    position: int
+    duplicate: bool
+    def __init__(self, limit: _Optional[int] = ..., rule: _Optional[str] = ..., abandoned: bool = ..., tag: _Optional[str] = ..., balance: _Optional[int] = ..., at_most: _Optional[int] = ..., position: _Optional[int] = ..., duplicate: bool = ...) -> None: ...
+
+class Refused(_message.Message):
+    __slots__ = ("reason", "retry_after_millis")
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    reason: str
+    retry_after_millis: int
+    def __init__(self, reason: _Optional[str] = ..., retry_after_millis: _Optional[int] = ...) -> None: ...
+
+class Unknown(_message.Message):
+    __slots__ = ("reason",)
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    reason: str
+    def __init__(self, reason: _Optional[str] = ...) -> None: ...
+
+class Invalid(_message.Message):
+    __slots__ = ("kind", "field", "message")
+    class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        MALFORMED: _ClassVar[Invalid.Kind]
+        TOO_LARGE: _ClassVar[Invalid.Kind]
+        KEY_REUSED: _ClassVar[Invalid.Kind]
+        BEYOND_HEAD: _ClassVar[Invalid.Kind]
+        OTHER_HISTORY: _ClassVar[Invalid.Kind]
+        UNAUTHENTICATED: _ClassVar[Invalid.Kind]
+        FORBIDDEN: _ClassVar[Invalid.Kind]
+    MALFORMED: Invalid.Kind
+    TOO_LARGE: Invalid.Kind
+    KEY_REUSED: Invalid.Kind
+    BEYOND_HEAD: Invalid.Kind
+    OTHER_HISTORY: Invalid.Kind
+    UNAUTHENTICATED: Invalid.Kind
+    FORBIDDEN: Invalid.Kind
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    FIELD_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    kind: Invalid.Kind
+    field: str
+    message: str
+    def __init__(self, kind: _Optional[_Union[Invalid.Kind, str]] = ..., field: _Optional[str] = ..., message: _Optional[str] = ...) -> None: ...
+
+class Selection(_message.Message):
+    __slots__ = ("query", "after", "before", "mode", "limit")
+    class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        FORWARDS: _ClassVar[Selection.Mode]
+        BACKWARDS: _ClassVar[Selection.Mode]
+        COUNT: _ClassVar[Selection.Mode]
+    FORWARDS: Selection.Mode
+    BACKWARDS: Selection.Mode
+    COUNT: Selection.Mode
+    QUERY_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    query: Query
+    after: int
+    before: int
+    mode: Selection.Mode
+    limit: int
+    def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., before: _Optional[int] = ..., mode: _Optional[_Union[Selection.Mode, str]] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class Read(_message.Message):
+    __slots__ = ("selections", "at_least")
+    SELECTIONS_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    selections: _containers.RepeatedCompositeFieldContainer[Selection]
+    at_least: int
+    def __init__(self, selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., at_least: _Optional[int] = ...) -> None: ...
+
+class ReadResult(_message.Message):
+    __slots__ = ("head", "matches")
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    MATCHES_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    matches: _containers.RepeatedCompositeFieldContainer[Matches]
+    def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Iterable[_Union[Matches, _Mapping]]] = ...) -> None: ...
+
+class Matches(_message.Message):
+    __slots__ = ("events", "count", "truncated")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
+    count: int
+    truncated: bool
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., count: _Optional[int] = ..., truncated: bool = ...) -> None: ...
+
+class LookUp(_message.Message):
+    __slots__ = ("key", "at_least")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    at_least: int
+    def __init__(self, key: _Optional[str] = ..., at_least: _Optional[int] = ...) -> None: ...
+
+class KeyLookup(_message.Message):
+    __slots__ = ("head", "committed", "declined")
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    DECLINED_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    committed: Committed
+    declined: Declined
+    def __init__(self, head: _Optional[int] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., declined: _Optional[_Union[Declined, _Mapping]] = ...) -> None: ...
+
+class ScanRequest(_message.Message):
+    __slots__ = ("selection", "at_least", "history")
+    SELECTION_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    selection: Selection
+    at_least: int
+    history: str
+    def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., at_least: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
+
+class Page(_message.Message):
+    __slots__ = ("head", "matches", "history", "searched_to")
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    MATCHES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    SEARCHED_TO_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    matches: Matches
+    history: str
+    searched_to: int
+    def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Union[Matches, _Mapping]] = ..., history: _Optional[str] = ..., searched_to: _Optional[int] = ...) -> None: ...
+
+class SubscribeRequest(_message.Message):
+    __slots__ = ("query", "after", "history")
+    QUERY_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    query: Query
+    after: int
+    history: str
+    def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
+
+class Delivery(_message.Message):
+    __slots__ = ("events", "through", "history")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    THROUGH_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
+    through: int
+    history: str
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., through: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
+
+class Rule(_message.Message):
+    __slots__ = ("name", "tag", "tag_prefix", "taken", "returned", "at_most")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TAG_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    TAKEN_FIELD_NUMBER: _ClassVar[int]
+    RETURNED_FIELD_NUMBER: _ClassVar[int]
+    AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    tag: str
+    tag_prefix: str
+    taken: _containers.RepeatedScalarFieldContainer[str]
+    returned: _containers.RepeatedScalarFieldContainer[str]
+    at_most: int
+    def __init__(self, name: _Optional[str] = ..., tag: _Optional[str] = ..., tag_prefix: _Optional[str] = ..., taken: _Optional[_Iterable[str]] = ..., returned: _Optional[_Iterable[str]] = ..., at_most: _Optional[int] = ...) -> None: ...
+
+class ListRulesRequest(_message.Message):
+    __slots__ = ("after", "at_least")
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    after: str
+    at_least: int
+    def __init__(self, after: _Optional[str] = ..., at_least: _Optional[int] = ...) -> None: ...
+
+class RuleList(_message.Message):
+    __slots__ = ("head", "rules", "truncated")
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    RULES_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    rules: _containers.RepeatedCompositeFieldContainer[Rule]
+    truncated: bool
+    def __init__(self, head: _Optional[int] = ..., rules: _Optional[_Iterable[_Union[Rule, _Mapping]]] = ..., truncated: bool = ...) -> None: ...
+
+class ViewReport(_message.Message):
+    __slots__ = ("name", "version", "state", "position", "lag_events", "lag_millis", "instances", "parked", "problem")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        LIVE: _ClassVar[ViewReport.State]
+        BUILDING: _ClassVar[ViewReport.State]
+        STOPPED: _ClassVar[ViewReport.State]
+    LIVE: ViewReport.State
+    BUILDING: ViewReport.State
+    STOPPED: ViewReport.State
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    LAG_EVENTS_FIELD_NUMBER: _ClassVar[int]
+    LAG_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    INSTANCES_FIELD_NUMBER: _ClassVar[int]
+    PARKED_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    version: int
+    state: ViewReport.State
+    position: int
+    lag_events: int
+    lag_millis: int
+    instances: int
+    parked: int
+    problem: str
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., state: _Optional[_Union[ViewReport.State, str]] = ..., position: _Optional[int] = ..., lag_events: _Optional[int] = ..., lag_millis: _Optional[int] = ..., instances: _Optional[int] = ..., parked: _Optional[int] = ..., problem: _Optional[str] = ...) -> None: ...
+
+class ViewReported(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Requests(_message.Message):
+    __slots__ = ("requests", "history")
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[Request]
+    history: str
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., history: _Optional[str] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ("id", "timeout_millis", "append", "group", "read", "look_up", "abandon")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    APPEND_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    LOOK_UP_FIELD_NUMBER: _ClassVar[int]
+    ABANDON_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    timeout_millis: int
+    append: Append
+    group: Group
+    read: Read
+    look_up: LookUp
+    abandon: Abandon
+    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., group: _Optional[_Union[Group, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., abandon: _Optional[_Union[Abandon, _Mapping]] = ...) -> None: ...
+
+class Replies(_message.Message):
+    __slots__ = ("replies", "history", "leader", "pong", "members_changed")
+    REPLIES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    PONG_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_CHANGED_FIELD_NUMBER: _ClassVar[int]
+    replies: _containers.RepeatedCompositeFieldContainer[Reply]
+    history: str
+    leader: Leader
+    pong: Pong
+    members_changed: bool
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., history: _Optional[str] = ..., leader: _Optional[_Union[Leader, _Mapping]] = ..., pong: _Optional[_Union[Pong, _Mapping]] = ..., members_changed: bool = ...) -> None: ...
+
+class Pong(_message.Message):
+    __slots__ = ("ready", "is_leader", "term")
+    READY_FIELD_NUMBER: _ClassVar[int]
+    IS_LEADER_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    ready: bool
+    is_leader: bool
+    term: int
+    def __init__(self, ready: bool = ..., is_leader: bool = ..., term: _Optional[int] = ...) -> None: ...
+
+class Leader(_message.Message):
+    __slots__ = ("id", "grpc_address")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    GRPC_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    grpc_address: str
+    def __init__(self, id: _Optional[str] = ..., grpc_address: _Optional[str] = ...) -> None: ...
+
+class Reply(_message.Message):
+    __slots__ = ("id", "append", "group", "read", "look_up", "refused", "invalid")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    APPEND_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    LOOK_UP_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    INVALID_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    append: AppendResult
+    group: GroupResult
+    read: ReadResult
+    look_up: KeyLookup
+    refused: Refused
+    invalid: Invalid
+    def __init__(self, id: _Optional[int] = ..., append: _Optional[_Union[AppendResult, _Mapping]] = ..., group: _Optional[_Union[GroupResult, _Mapping]] = ..., read: _Optional[_Union[ReadResult, _Mapping]] = ..., look_up: _Optional[_Union[KeyLookup, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., invalid: _Optional[_Union[Invalid, _Mapping]] = ...) -> None: ...

@@ -1,0 +1,89 @@
+"""Follows the log, and moves to another node whenever its own fails."""
+
+import math
+import time
+from contextlib import suppress
+from typing import Any
+
+from . import _calls, _wire
+from ._cluster import Cluster
+from ._errors import Invalid, Refused
+from ._model import Delivery, Query
+from ._proto import store_pb2 as pb
+from ._steps import Budget, Receive, Setback, Steps, Subscribe
+
+# Nodes report progress twice a second. This doubles while a subscription gets nowhere, in case the node is only slow.
+_PATIENCE_SECONDS = 2.0
+_MOST_PATIENCE_SECONDS = 30.0
+_ASK_FOR_HEAD_SECONDS = 1.0
+
+
+class Subscription:
+    def __init__(self, cluster: Cluster, query: Query, after: int) -> None:
+        self._cluster = cluster
+        self._query = _wire.query(query)
+        self._through = after
+        self._address = ""
+        self._stream: Any = None
+        self._patience = _PATIENCE_SECONDS
+        self._asked_at = 0.0
+        self._is_behind = False
+
+    def next(self) -> Steps[Delivery | None]:
+        """Waits through any outage. Returns None once the client is closed."""
+        pauses = Budget(math.inf)
+        while not self._cluster.closed:
+            try:
+                if self._stream is None:
+                    yield from self._open()
+                return (yield from self._receive())
+            except Setback as setback:
+                if self._stream is not None:
+                    self._cluster.avoid(self._address)
+                self._patience = min(2 * self._patience, _MOST_PATIENCE_SECONDS)
+                self.close()
+                yield pauses.pause(setback.retry_after)
+            except Invalid as invalid:
+                self._cluster.found_invalid(self._address, invalid)
+                raise
+        return None
+
+    def close(self) -> None:
+        if self._stream is not None:
+            self._stream.cancel()
+            self._stream = None
+
+    def _open(self) -> Steps[None]:
+        self._address = yield from self._cluster.choose(Budget(math.inf, patience=self._patience / 2))
+        request = pb.SubscribeRequest(query=self._query, after=self._through)
+        self._stream = yield Subscribe(self._address, request, self._cluster.metadata())
+        self._note_progress()
+
+    def _receive(self) -> Steps[Delivery]:
+        message = pb.Delivery.FromString((yield Receive(self._stream, self._patience)))
+        if message.through > self._through:
+            self._through = message.through
+            self._cluster.see(message.through)
+            self._patience = _PATIENCE_SECONDS
+            self._note_progress()
+        elif not message.history:
+            yield from self._check_that_the_log_is_idle()
+        return Delivery([_wire.stored(event) for event in message.events], self._through)
+
+    def _note_progress(self) -> None:
+        self._asked_at = time.monotonic()
+        self._is_behind = False
+
+    def _check_that_the_log_is_idle(self) -> Steps[None]:
+        """A node that is cut off from its peers reports the same position for ever. Only a fresh read shows that."""
+        waited = time.monotonic() - self._asked_at
+        if self._is_behind:
+            if waited > self._patience / 2:
+                raise Setback(f"{self._address} has fallen behind")
+        elif waited > _ASK_FOR_HEAD_SECONDS:
+            with suppress(Refused, Invalid):
+                yield from _calls.select(self._cluster, [], None, Budget(_PATIENCE_SECONDS))
+            self._asked_at = time.monotonic()
+            self._is_behind = self._cluster.last_seen > self._through
+            if not self._is_behind:
+                self._patience = _PATIENCE_SECONDS

@@ -1,0 +1,135 @@
+"""Lets the shared scenarios drive this client; see clients/README.md. Usage: runner.py blocking|asyncio"""
+
+import asyncio
+import json
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import kestrel_client as k
+
+Json = dict[str, Any]
+output_lock = threading.Lock()
+
+
+def reply(command: Json, answer: Json) -> None:
+    with output_lock:
+        print(json.dumps({"id": command["id"], **answer}), flush=True)
+
+
+def query(json: Json) -> k.Query:
+    return k.Query(tuple(k.QueryItem(tuple(item["types"]), tuple(item["tags"])) for item in json["items"]))
+
+
+def limit(json: Json) -> k.Limit:
+    returned = query(json["returned"]) if "returned" in json else None
+    return k.Limit(query(json["taken"]), returned, at_most=json["atMost"])
+
+
+def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
+    """Returns the result, or for an `AsyncClient` a coroutine."""
+    key, timeout = c.get("key"), c["timeoutMillis"] / 1000
+    match c["op"]:
+        case "append":
+            events = [k.Event(e["type"], e["tags"], e["data"]) for e in c["events"]]
+            condition = [k.Clause(query(e["query"]), e["after"], e["tolerate"]) for e in c["condition"]]
+            return client.append(events, condition=condition, limits=map(limit, c["limits"]), key=key, timeout=timeout)
+        case "abandon":
+            return client.abandon(c["key"], timeout=timeout)
+        case "read":
+            at_least = None if c["consistency"] == "fresh" else 0
+            return client.read(query(c["query"]), after=c["after"], at_least=at_least, timeout=timeout)
+        case "buy":
+            sold = k.Fact.exists(k.Query.of("SeatSold", c["seat"]))
+
+            def buy(facts: k.Facts) -> k.Event:
+                if facts[sold]:
+                    raise k.Rejected("taken")
+                return k.Event("SeatSold", [c["seat"], c["fan"]])
+
+            two = k.Limit(k.Query.of("SeatSold", c["fan"]), at_most=2)
+            return client.decide([sold], buy, limits=[two], key=key, timeout=timeout)
+        case "number":
+            count = k.Fact.count(k.Query.of("Numbered", c["series"]))
+
+            def number(facts: k.Facts) -> k.Event:
+                return k.Event("Numbered", [c["series"], c["owner"]], str(facts[count] + 1))
+
+            return client.decide([count], number, key=key, timeout=timeout)
+    raise ValueError(f"no such command: {c}")
+
+
+def answer(command: Json, result: object) -> Json:
+    decides = command["op"] in ("buy", "number")
+    match result:
+        case k.Committed():
+            return {"answer": "accepted" if decides else "committed", **vars(result)}
+        case None:
+            return {"answer": "declined", "reason": "abandoned"}
+        case k.ReadResult(events, head):
+            return {"answer": "events", "events": [answer(command, event) for event in events], "head": head}
+        case k.StoredEvent(position, _, e):
+            return {"answer": "event", "position": position, "type": e.type, "tags": e.tags, "data": e.data.decode()}
+        case k.Conflict():
+            return {"answer": "conflict", **vars(result)}
+        case k.Declined(limit, rule):
+            reason = "limit" if limit is not None else "rule" if rule is not None else "abandoned"
+            return {"answer": "declined", "reason": reason, "duplicate": result.duplicate}
+        case k.Rejected():
+            return {"answer": "declined", "reason": str(result)}
+        case k.KeyReused() if decides:
+            return {"answer": "keyReused"}
+        case k.Invalid():
+            return {"answer": "invalid", **vars(result)}
+        case k.Refused():
+            return {"answer": "refused", "message": str(result)}
+        case k.Unknown():
+            return {"answer": "unknown", **vars(result)}
+        case k.Client() | k.AsyncClient():
+            return {"answer": "state", "history": result.history and str(result.history), "lastSeen": result.last_seen}
+    return {"answer": "error", "message": repr(result)}
+
+
+def run_blocking(client: k.Client, command: Json) -> None:
+    try:
+        if command["op"] == "subscribe":
+            for event in client.subscribe(query(command["query"]), after=command["after"]):
+                reply(command, answer(command, event))
+        else:
+            reply(command, answer(command, client if command["op"] == "state" else call(client, command)))
+    except Exception as failure:
+        reply(command, answer(command, failure))
+
+
+async def run_async(client: k.AsyncClient, command: Json) -> None:
+    try:
+        if command["op"] == "subscribe":
+            async for event in client.subscribe(query(command["query"]), after=command["after"]):
+                reply(command, answer(command, event))
+        else:
+            reply(command, answer(command, client if command["op"] == "state" else await call(client, command)))
+    except Exception as failure:
+        reply(command, answer(command, failure))
+
+
+def serve_blocking(addresses: list[str], options: Json) -> None:
+    with ThreadPoolExecutor(32) as threads, k.Client(*addresses, **options) as client:
+        for line in sys.stdin:
+            threads.submit(run_blocking, client, json.loads(line))
+
+
+async def serve_async(addresses: list[str], options: Json) -> None:
+    async with asyncio.TaskGroup() as tasks, k.AsyncClient(*addresses, **options) as client:
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            tasks.create_task(run_async(client, json.loads(line)))
+
+
+if __name__ == "__main__":
+    connect = json.loads(sys.stdin.readline())
+    options = {"history": connect.get("history"), "token": connect.get("token"), "tls": connect.get("authority")}
+    reply(connect, {"answer": "connected"})
+    if sys.argv[1] == "asyncio":
+        asyncio.run(serve_async(connect["addresses"], options))
+    else:
+        serve_blocking(connect["addresses"], options)

@@ -1,0 +1,116 @@
+"""The model's traps, closing, and the generated code."""
+
+import asyncio
+import inspect
+import pickle
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from uuid import uuid4
+
+import grpc
+import pytest
+from google.protobuf.descriptor_pb2 import FileDescriptorSet
+
+import kestrel_client as k
+from kestrel_client._proto import admin_pb2, store_pb2
+
+Node = tuple[str, threading.Semaphore]
+
+
+def test_a_lone_tag_is_not_split_into_letters() -> None:
+    assert k.Event("SeatSold", "seat:A1").tags == ("seat:A1",)
+    assert k.Query.of("SeatSold", "seat:A1") == k.Query.of(["SeatSold"], ["seat:A1"])
+
+
+def test_everything_or_something_is_everything() -> None:
+    assert k.Query() | k.Query.of("SeatSold") == k.Query()
+
+
+def test_an_unknown_keeps_its_key_between_processes() -> None:
+    assert pickle.loads(pickle.dumps(k.Unknown("order", "no answer"))).key == "order"
+
+
+def test_both_clients_take_the_same_arguments() -> None:
+    for name, method in inspect.getmembers(k.Client, inspect.isfunction):
+        if not name.startswith("_"):
+            assert inspect.signature(method).parameters == inspect.signature(getattr(k.AsyncClient, name)).parameters
+
+
+def test_the_generated_code_is_up_to_date(tmp_path: Path) -> None:
+    protos = Path(__file__).parent / "../../../api/protocol/src/main/protobuf"
+    if not protos.exists():
+        pytest.skip("the .proto files are only in a checkout of Kestrel")
+    protoc = [sys.executable, "-m", "grpc_tools.protoc", f"-I{protos}", f"-o{tmp_path / 'set'}"]
+    subprocess.run([*protoc, "kestrel/v1/store.proto", "kestrel/v1/admin.proto"], check=True)
+    store, admin = FileDescriptorSet.FromString((tmp_path / "set").read_bytes()).file
+    for file, module in ((store, store_pb2), (admin, admin_pb2)):
+        messages = list(file.message_type)
+        for message in messages:
+            messages.extend(message.nested_type)
+            for field in message.field:
+                field.ClearField("json_name")
+        assert file == type(file).FromString(module.DESCRIPTOR.serialized_pb), "run generate.py"
+
+
+@pytest.fixture
+def silent_node() -> Iterator[Node]:
+    """A leader that takes appends and subscriptions, counts them, and never answers."""
+    arrived, done = threading.Semaphore(0), threading.Event()
+    status = admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4())).SerializeToString()
+
+    def hang(request: object, context: object) -> None:
+        arrived.release()
+        done.wait()
+
+    hangs = grpc.unary_unary_rpc_method_handler(hang)  # type: ignore[var-annotated]
+    answers = grpc.unary_unary_rpc_method_handler(lambda request, context: status)  # type: ignore[var-annotated]
+    handlers = [
+        grpc.method_handlers_generic_handler("kestrel.v1.Admin", {"Status": answers}),
+        grpc.method_handlers_generic_handler("kestrel.v1.Store", {"Append": hangs, "Subscribe": hangs}),
+    ]
+    server = grpc.server(ThreadPoolExecutor(32), handlers)
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    yield f"127.0.0.1:{port}", arrived
+    server.stop(None)
+    done.set()
+
+
+def test_closing_leaves_an_append_unknown_and_ends_subscriptions(silent_node: Node) -> None:
+    address, arrived = silent_node
+    with ThreadPoolExecutor() as threads, k.Client(address, timeout=120) as client:
+        events = threads.submit(lambda: list(client.subscribe()))
+        assert arrived.acquire(timeout=60)
+        sale = threads.submit(client.append, k.Event("SeatSold"))
+        assert all(arrived.acquire(timeout=60) for _ in range(2))
+    assert isinstance(sale.exception(), k.Unknown)
+    assert events.result() == []
+    with pytest.raises(k.Refused):
+        client.append(k.Event("SeatSold"))
+
+
+def test_closing_is_no_cancellation_in_asyncio(silent_node: Node) -> None:
+    address, arrived = silent_node
+
+    async def main() -> None:
+        async with k.AsyncClient(address, timeout=120) as client:
+
+            async def follow() -> list[k.StoredEvent]:
+                return [event async for event in client.subscribe()]
+
+            sale, cancelled = (asyncio.create_task(client.append(k.Event("SeatSold"))) for _ in range(2))
+            events = asyncio.create_task(follow())
+            for _ in range(5):
+                assert await asyncio.to_thread(arrived.acquire, timeout=60)
+            cancelled.cancel()
+        with pytest.raises(k.Unknown):
+            await sale
+        with pytest.raises(asyncio.CancelledError):
+            await cancelled
+        assert await events == []
+
+    asyncio.run(main())

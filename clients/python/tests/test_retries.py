@@ -1,0 +1,132 @@
+"""Sequences of answers that a real cluster gives too rarely. The logic does no I/O, so a test can play the nodes."""
+
+import pickle
+from collections.abc import Callable
+from typing import Any
+from uuid import UUID, uuid4
+
+import pytest
+from google.protobuf.message import Message
+
+import kestrel_client as k
+from kestrel_client._proto import admin_pb2
+from kestrel_client._proto import store_pb2 as pb
+from kestrel_client._steps import Call, Setback, Step
+
+HISTORY = uuid4()
+SALE = k.Event("SeatSold", "seat:A1")
+SOLD = k.Fact.exists(k.Query.of("SeatSold", "seat:A1"))
+
+LOST = Setback("the connection broke")
+COMMITTED = pb.AppendResult(committed=pb.Committed(first=5, last=5))
+CONFLICT = pb.AppendResult(conflict=pb.Conflict(broken_clause=pb.BrokenClause(position=4)))
+REFUSED = pb.AppendResult(refused=pb.Refused(reason="no majority"))
+UNKNOWN = pb.AppendResult(unknown=pb.Unknown(reason="the leader changed"))
+FREE = pb.ReadResult(head=3, matches=[pb.Matches()])
+TAKEN = pb.ReadResult(head=5, matches=[pb.Matches(events=[pb.StoredEvent(position=5)], truncated=True)])
+
+
+class Scripted(k.Client):
+    """Gives these answers in turn. After the last, the client is closed, which is like running out of time."""
+
+    def __init__(self, *answers: Message | Exception, token: Callable[[], str] | None = None) -> None:
+        super().__init__("n1:1", token=token)
+        self.answers = list(answers)
+        self.calls: list[Any] = []
+
+    def _perform(self, step: Step) -> object:
+        if not isinstance(step, Call):
+            return None
+        if step.method.endswith("Status"):
+            return admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(HISTORY)).SerializeToString()
+        assert ("kestrel-history", str(HISTORY)) in step.metadata
+        self.calls.append(pickle.loads(pickle.dumps(step.request)))
+        answer = self.answers.pop(0)
+        self._cluster.closed = not self.answers
+        if isinstance(answer, Exception):
+            raise answer
+        return answer.SerializeToString()
+
+
+def invalid(kind: str) -> pb.AppendResult:
+    return pb.AppendResult(invalid=pb.Invalid(kind=kind))
+
+
+def sell(facts: k.Facts) -> k.Event:
+    if facts[SOLD]:
+        raise k.Rejected("taken")
+    return SALE
+
+
+def test_every_attempt_is_the_same_request_with_a_key() -> None:
+    client = Scripted(LOST, UNKNOWN, REFUSED, COMMITTED)
+    assert client.append(SALE) == k.Committed(5, 5)
+    assert client.calls == [client.calls[0]] * 4
+    assert UUID(client.calls[0].key).version == 7
+    assert not client.calls[0].never_sent
+
+
+def test_only_refusals_are_refused() -> None:
+    with pytest.raises(k.Refused):
+        Scripted(REFUSED, REFUSED).append(SALE)
+
+
+@pytest.mark.parametrize("doubt", [LOST, UNKNOWN, pb.AppendResult()])
+@pytest.mark.parametrize(
+    "later", [REFUSED, invalid("OTHER_HISTORY"), invalid("UNAUTHENTICATED"), invalid("MALFORMED"), OSError()]
+)
+def test_no_later_failure_undoes_a_doubt(doubt: Message | Exception, later: Message | Exception) -> None:
+    with pytest.raises(k.Unknown) as raised:
+        Scripted(doubt, later).append(SALE, key="order")
+    assert raised.value.key == "order"
+
+
+def test_a_token_that_fails_does_not_hide_a_doubt() -> None:
+    tokens = ["for the status", "for the append"]
+    with pytest.raises(k.Unknown):
+        Scripted(LOST, COMMITTED, token=tokens.pop).append(SALE)
+
+
+def test_an_empty_key_is_not_sent() -> None:
+    with pytest.raises(k.Invalid):
+        Scripted(COMMITTED).append(SALE, key="")
+    with pytest.raises(k.Invalid):
+        Scripted(FREE, COMMITTED).decide([SOLD], sell, key="")
+
+
+def test_each_round_of_a_decision_has_its_condition_and_its_limits() -> None:
+    client = Scripted(FREE, CONFLICT, pb.ReadResult(head=4, matches=[pb.Matches()]), COMMITTED)
+    client.decide(iter([SOLD]), sell, limits=iter([k.Limit(k.Query.of("SeatSold"), at_most=6)]))
+    reads, appends = client.calls[0::2], client.calls[1::2]
+    assert not any(read.HasField("at_least") for read in reads)
+    assert [(append.condition[0].after, len(append.limits)) for append in appends] == [(3, 1), (4, 1)]
+
+
+def test_a_no_is_unknown_until_its_key_is_closed() -> None:
+    with pytest.raises(k.Unknown):
+        Scripted(TAKEN, LOST).decide([SOLD], sell, key="order")
+    with pytest.raises(k.Refused):
+        Scripted(TAKEN, REFUSED).decide([SOLD], sell, key="order")
+
+
+def test_a_committed_key_is_no_success_until_its_events_are_compared() -> None:
+    with pytest.raises(k.Unknown):
+        Scripted(TAKEN, COMMITTED, LOST).decide([SOLD], sell, key="order")
+
+
+def test_a_fact_that_was_cut_short_is_read_to_its_end_as_of_the_same_head() -> None:
+    client = Scripted(pb.ReadResult(head=5, matches=[pb.Matches(truncated=True)]), TAKEN)
+    with pytest.raises(k.Rejected):
+        client.decide([SOLD], sell)
+    assert (client.calls[1].at_least, client.calls[1].selections[0].before) == (5, 6)
+
+
+def test_a_backwards_read_carries_on_with_what_is_left_of_its_limit() -> None:
+    def page(*positions: int) -> pb.ReadResult:
+        events = [pb.StoredEvent(position=position) for position in positions]
+        return pb.ReadResult(head=9, matches=[pb.Matches(events=events, truncated=True)])
+
+    client = Scripted(page(9, 7), page(4))
+    result = client.read(backwards=True, limit=3)
+    assert ([stored.position for stored in result.events], result.truncated) == ([9, 7, 4], True)
+    assert (client.calls[1].selections[0].before, client.calls[1].selections[0].limit) == (7, 1)

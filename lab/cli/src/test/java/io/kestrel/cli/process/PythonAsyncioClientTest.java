@@ -1,0 +1,7 @@
+package io.kestrel.cli.process;
+
+final class PythonAsyncioClientTest extends PythonScenarios {
+    PythonAsyncioClientTest() {
+        super("asyncio");
+    }
+}

@@ -1,0 +1,24 @@
+package io.kestrel.cli.process;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+
+final class PythonClientTest extends PythonScenarios {
+    PythonClientTest() {
+        super("blocking");
+    }
+
+    @Scenario
+    void theExamplesOfItsReadmeWork() {
+        python("tests/check_readme.py", cluster.addresses().getFirst());
+    }
+
+    @Scenario
+    void passesItsOwnChecksAndCanBePackaged(@TempDir Path dist) {
+        python("-m", "ruff", "format", "--check");
+        python("-m", "ruff", "check");
+        python("-m", "mypy");
+        python("-m", "pytest", "--quiet");
+        python("-m", "build", "--no-isolation", "--outdir", dist.toString());
+    }
+}
