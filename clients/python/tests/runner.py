@@ -126,7 +126,7 @@ async def serve_async(addresses: list[str], options: Json) -> None:
 
 
 if __name__ == "__main__":
-    connect = json.loads(sys.stdin.readline())
+    connect = json.loads(sys.stdin.readline() or sys.exit())
     options = {"history": connect.get("history"), "token": connect.get("token"), "tls": connect.get("authority")}
     reply(connect, {"answer": "connected"})
     if sys.argv[1] == "asyncio":

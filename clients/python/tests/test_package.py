@@ -13,7 +13,7 @@ from uuid import uuid4
 
 import grpc
 import pytest
-from google.protobuf.descriptor_pb2 import FileDescriptorSet
+from google.protobuf.descriptor_pb2 import FileDescriptorProto, FileDescriptorSet
 
 import kestrel_client as k
 from kestrel_client._proto import admin_pb2, store_pb2
@@ -40,20 +40,22 @@ def test_both_clients_take_the_same_arguments() -> None:
             assert inspect.signature(method).parameters == inspect.signature(getattr(k.AsyncClient, name)).parameters
 
 
-def test_the_generated_code_is_up_to_date(tmp_path: Path) -> None:
+def test_the_generated_code_agrees_with_the_api(tmp_path: Path) -> None:
+    """The API may have more, as it will for every client that is a release behind."""
     protos = Path(__file__).parent / "../../../api/protocol/src/main/protobuf"
     if not protos.exists():
         pytest.skip("the .proto files are only in a checkout of Kestrel")
     protoc = [sys.executable, "-m", "grpc_tools.protoc", f"-I{protos}", f"-o{tmp_path / 'set'}"]
     subprocess.run([*protoc, "kestrel/v1/store.proto", "kestrel/v1/admin.proto"], check=True)
     store, admin = FileDescriptorSet.FromString((tmp_path / "set").read_bytes()).file
+
+    def fields(file: FileDescriptorProto) -> set[object]:
+        return {(m.name, f.name, f.number, f.type, f.type_name, f.label) for m in file.message_type for f in m.field}
+
     for file, module in ((store, store_pb2), (admin, admin_pb2)):
-        messages = list(file.message_type)
-        for message in messages:
-            messages.extend(message.nested_type)
-            for field in message.field:
-                field.ClearField("json_name")
-        assert file == type(file).FromString(module.DESCRIPTOR.serialized_pb), "run generate.py"
+        assert fields(FileDescriptorProto.FromString(module.DESCRIPTOR.serialized_pb)) <= fields(file), (
+            "run generate.py"
+        )
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 import pickle
 from collections.abc import Callable
 from typing import Any
+from unittest.mock import Mock
 from uuid import UUID, uuid4
 
 import pytest
@@ -11,7 +12,7 @@ from google.protobuf.message import Message
 import kestrel_client as k
 from kestrel_client._proto import admin_pb2
 from kestrel_client._proto import store_pb2 as pb
-from kestrel_client._steps import Call, Setback, Step
+from kestrel_client._steps import Receive, Setback, Sleep, Step, Subscribe
 
 HISTORY = uuid4()
 SALE = k.Event("SeatSold", "seat:A1")
@@ -35,12 +36,20 @@ class Scripted(k.Client):
         self.calls: list[Any] = []
 
     def _perform(self, step: Step) -> object:
-        if not isinstance(step, Call):
+        if isinstance(step, Sleep):
             return None
+        if isinstance(step, Receive):
+            return self._answer()
+        if isinstance(step, Subscribe):
+            self.calls.append(step)
+            return Mock()
         if step.method.endswith("Status"):
             return admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(HISTORY)).SerializeToString()
         assert ("kestrel-history", str(HISTORY)) in step.metadata
         self.calls.append(pickle.loads(pickle.dumps(step.request)))
+        return self._answer()
+
+    def _answer(self) -> bytes:
         answer = self.answers.pop(0)
         self._cluster.closed = not self.answers
         if isinstance(answer, Exception):
@@ -130,3 +139,16 @@ def test_a_backwards_read_carries_on_with_what_is_left_of_its_limit() -> None:
     result = client.read(backwards=True, limit=3)
     assert ([stored.position for stored in result.events], result.truncated) == ([9, 7, 4], True)
     assert (client.calls[1].selections[0].before, client.calls[1].selections[0].limit) == (7, 1)
+
+
+def test_a_subscription_carries_on_with_a_new_token_but_not_without_one() -> None:
+    revoked = k.Invalid("UNAUTHENTICATED", "authorization", "revoked")
+    token = "old"
+    client = Scripted(pb.Delivery(through=7), revoked, pb.Delivery(through=8), revoked, LOST, token=lambda: token)
+    deliveries = client.deliveries()
+    assert next(deliveries).through == 7
+    token = "new"
+    assert next(deliveries).through == 8
+    assert (client.calls[1].request.after, dict(client.calls[1].metadata)["authorization"]) == (7, "Bearer new")
+    with pytest.raises(k.Invalid):
+        next(deliveries)

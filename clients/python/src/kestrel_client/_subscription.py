@@ -10,7 +10,7 @@ from ._cluster import Cluster
 from ._errors import Invalid, Refused
 from ._model import Delivery, Query
 from ._proto import store_pb2 as pb
-from ._steps import Budget, Receive, Setback, Steps, Subscribe
+from ._steps import Budget, Metadata, Receive, Setback, Steps, Subscribe
 
 # Nodes report progress twice a second. This doubles while a subscription gets nowhere, in case the node is only slow.
 _PATIENCE_SECONDS = 2.0
@@ -24,9 +24,10 @@ class Subscription:
         self._query = _wire.query(query)
         self._through = after
         self._address = ""
+        self._metadata: Metadata = ()
         self._stream: Any = None
         self._patience = _PATIENCE_SECONDS
-        self._asked_at = 0.0
+        self._waiting_since = 0.0
         self._is_behind = False
 
     def next(self) -> Steps[Delivery | None]:
@@ -40,10 +41,15 @@ class Subscription:
             except Setback as setback:
                 if self._stream is not None:
                     self._cluster.avoid(self._address)
-                self._patience = min(2 * self._patience, _MOST_PATIENCE_SECONDS)
+                if time.monotonic() - self._waiting_since > self._patience / 2:
+                    self._patience = min(2 * self._patience, _MOST_PATIENCE_SECONDS)
                 self.close()
                 yield pauses.pause(setback.retry_after)
             except Invalid as invalid:
+                # A token that was good when the stream began may have been replaced since.
+                if self._stream is not None and self._cluster.metadata() != self._metadata:
+                    self.close()
+                    continue
                 self._cluster.found_invalid(self._address, invalid)
                 raise
         return None
@@ -54,9 +60,11 @@ class Subscription:
             self._stream = None
 
     def _open(self) -> Steps[None]:
-        self._address = yield from self._cluster.choose(Budget(math.inf, patience=self._patience / 2))
+        self._note_progress()
+        self._address = yield from self._cluster.choose(Budget(math.inf, patience=self._patience))
+        self._metadata = self._cluster.metadata()
         request = pb.SubscribeRequest(query=self._query, after=self._through)
-        self._stream = yield Subscribe(self._address, request, self._cluster.metadata())
+        self._stream = yield Subscribe(self._address, request, self._metadata)
         self._note_progress()
 
     def _receive(self) -> Steps[Delivery]:
@@ -71,19 +79,19 @@ class Subscription:
         return Delivery([_wire.stored(event) for event in message.events], self._through)
 
     def _note_progress(self) -> None:
-        self._asked_at = time.monotonic()
+        self._waiting_since = time.monotonic()
         self._is_behind = False
 
     def _check_that_the_log_is_idle(self) -> Steps[None]:
         """A node that is cut off from its peers reports the same position for ever. Only a fresh read shows that."""
-        waited = time.monotonic() - self._asked_at
+        waited = time.monotonic() - self._waiting_since
         if self._is_behind:
             if waited > self._patience / 2:
                 raise Setback(f"{self._address} has fallen behind")
         elif waited > _ASK_FOR_HEAD_SECONDS:
             with suppress(Refused, Invalid):
                 yield from _calls.select(self._cluster, [], None, Budget(_PATIENCE_SECONDS))
-            self._asked_at = time.monotonic()
+            self._waiting_since = time.monotonic()
             self._is_behind = self._cluster.last_seen > self._through
             if not self._is_behind:
                 self._patience = _PATIENCE_SECONDS
