@@ -89,6 +89,7 @@ class Budget:
 
     def __init__(self, timeout: float, patience: float = 1.0) -> None:
         self._deadline = time.monotonic() + timeout
+        self._shortest_attempt = min(0.1, timeout / 10)
         self._patience = patience
         self._pause = 0.01
 
@@ -106,4 +107,5 @@ class Budget:
     def pause(self, at_least: float = 0) -> Sleep:
         seconds = max(at_least, random.uniform(0, self._pause))
         self._pause = min(2 * self._pause, 0.5)
-        return Sleep(min(seconds, self.left()))
+        # A last attempt with no time to be answered would only turn a plain Refused into an Unknown.
+        return Sleep(seconds if self.left() - seconds > self._shortest_attempt else self.left())
