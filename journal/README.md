@@ -89,6 +89,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [client](client.md): failing over without a storm
 - [client-path](client-path.md): a final "no", one limit on calls in flight, and less garbage
 - [client-cost](client-cost.md): what a call costs the client, and its own gRPC transport
+- [python-client](python-client.md): one copy of the logic for two APIs, and the scenarios that all clients share
 - [typescript-client](typescript-client.md): the same answers from a small client, and three things that a new user met
 - [example-application](example-application.md): a seat map that a newcomer can open and copy
 - [umadb-layer](umadb-layer.md): serving UmaDB's clients, which send no key
