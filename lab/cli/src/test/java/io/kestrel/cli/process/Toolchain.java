@@ -22,7 +22,7 @@ final class Toolchain {
         } catch (AssertionError | UncheckedIOException failure) {
             if (System.getenv("CI") != null) throw failure;
             String name = folder.toAbsolutePath().normalize().getFileName().toString();
-            String reason = "Skipped the tests of the %s client, because %s%n".formatted(name, failure.getMessage());
+            String reason = "The %s client was not tested at all, because %s%n".formatted(name, failure.getMessage());
             try {
                 Files.writeString(Files.createDirectories(SKIPPED).resolve(name + ".txt"), reason);
             } catch (IOException e) {
