@@ -6,6 +6,8 @@ import io.kestrel.log.io.PageCache;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentFile;
+import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,11 +38,17 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
                 || scan.brokenAtIndex() != 0
                 || !(latest.get() instanceof RecordHeader header)
                 || !header.fingerprint().equals(last)) return false;
+        // Should this become the log's last file, a record beyond the verified ones would count as an entry.
+        long end = scan.table().entry(last.index()) + header.recordBytes();
+        boolean goesOn;
+        try (var file = SegmentFile.open(segment().file(directory))) {
+            goesOn = file.size() > end;
+        }
+        if (goesOn) SegmentRewrite.decompress(directory, segment());
         try (var file = Disk.openForWriting(segment().file(directory));
                 var offsets = Disk.openForWriting(segment().offsetIndex(directory))) {
-            // Should this become the log's last file, a record beyond the verified ones would count as an entry.
-            file.truncate(scan.table().entry(last.index()) + header.recordBytes())
-                    .force(true);
+            if (goesOn) file.truncate(end);
+            file.force(true);
             Disk.write(offsets.truncate(0), 0, scan.toOffsetIndex());
             offsets.force(false);
         }

@@ -17,6 +17,7 @@ import io.kestrel.log.segment.DamageList;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.write.DataLossMarker;
 import io.kestrel.log.write.DiskReserve;
 import io.kestrel.log.write.LogWriter;
@@ -38,7 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The Raft log and the event store in one: segment files that are written once and kept for good.
+ * The Raft log and the event store in one: segment files that are written once and kept for good. Finished ones
+ * may be {@linkplain SegmentCompressor compressed}, which no caller notices.
  *
  * <p>One thread writes, any number read, and reads see only what has been synced. Damage is a {@link
  * DamagedLogException}, and is never returned as data. Asking beyond the end is a {@code NoSuchElementException}. An
@@ -55,6 +57,7 @@ public final class SegmentLog implements AutoCloseable {
     private final LogReader reader;
     private final LogWriter writer;
     private final LogRepair repair;
+    private final SegmentCompressor compressor;
     private final DiskReserve room;
     private final SyncMark mark;
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -64,6 +67,7 @@ public final class SegmentLog implements AutoCloseable {
 
     private SegmentLog(Path directory, LogOptions options, SyncMark mark) throws IOException {
         this.mark = mark;
+        SegmentRewrite.deleteDrafts(directory);
         new RedoRecord(directory).finishAnyBegun();
         var tail = new TailRecovery(directory, options.origin());
         room = new DiskReserve(directory, options);
@@ -80,6 +84,7 @@ public final class SegmentLog implements AutoCloseable {
         reader.digestResolver.confirmTheFile();
         writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
+        compressor = new SegmentCompressor(catalog, reader, damage, repair);
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
     }
 
@@ -222,6 +227,10 @@ public final class SegmentLog implements AutoCloseable {
 
     public LogRepair repair() {
         return repair;
+    }
+
+    public SegmentCompressor compressor() {
+        return compressor;
     }
 
     /** Completes if a write or sync on the log's own thread fails. That is as fatal as a failed append. */

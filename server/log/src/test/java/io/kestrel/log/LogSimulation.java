@@ -3,9 +3,11 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One log's life on a faulty disk, all of it drawn from one seed: crashes inside any operation, recovery and repair
- * included; power losses; failed syncs; full disks; and damage to its files. After each restart it checks that:
+ * included; power losses; failed syncs; full disks; compression; and damage to its files. After each restart it checks that:
  *
  * <ul>
  *   <li>without damage, nothing acknowledged is gone and no loss or damage is reported;
@@ -46,6 +48,8 @@ final class LogSimulation {
     /** What the mark on disk vouches for. Later entries that vanish along with the power leave no trace. */
     private long settled;
 
+    private boolean compresses;
+    private int compressions;
     private boolean damaged;
     private boolean mayHaveVanished;
     private boolean mayReportLoss;
@@ -73,9 +77,19 @@ final class LogSimulation {
         return this;
     }
 
+    /** Any finished segment may be compressed, so truncations and a lost end of the log reach compressed ones too. */
+    LogSimulation withCompression() {
+        compresses = true;
+        return this;
+    }
+
+    int compressions() {
+        return compressions;
+    }
+
     void run() {
         for (int restart = 0; restart < RESTARTS; restart++) {
-            disk.crashAfter(random.nextInt(random.nextInt(4) == 0 ? 15 : 120));
+            disk.crashAfter(random.nextInt(random.nextInt(4) == 0 ? 15 : compresses ? 400 : 120));
             try {
                 live();
             } catch (MemoryDisk.Crash crash) {
@@ -102,6 +116,7 @@ final class LogSimulation {
                 case 2, 3 -> keepUp(log);
                 default -> append(log);
             }
+            if (compresses && random.nextBoolean()) compressSome(log);
         }
         if (random.nextBoolean()) {
             log.close();
@@ -131,6 +146,7 @@ final class LogSimulation {
         mayReportLoss = damaged;
         if (damaged) heal(log);
         assertThat(log.repair().damagedSegments()).isEmpty();
+        assertThat(disk.filesIn(directory)).noneMatch(file -> file.toString().contains(".log."));
         expected.assertHeldBy(log);
         return log;
     }
@@ -142,6 +158,21 @@ final class LogSimulation {
         if (noSpace) disk.runOutOfSpaceOnce();
         log.append(entries);
         acknowledged = expected.lastIndex();
+    }
+
+    /** It is also called while there is damage, which it must neither hide nor make worse. */
+    private void compressSome(SegmentLog log) {
+        for (Segment segment : log.compressor().finishedBy(acknowledged)) {
+            if (random.nextInt(3) == 0) continue;
+            if (random.nextInt(10) == 0) disk.runOutOfSpaceOnce();
+            try {
+                if (log.compressor().compress(segment, _ -> {}) instanceof SegmentCompressor.Outcome.Compressed)
+                    compressions++;
+            } catch (IOException e) {
+                if (!Disk.isFull(e)) throw new UncheckedIOException(e);
+            }
+            disk.findSpace();
+        }
     }
 
     private void keepUp(SegmentLog log) {
@@ -167,6 +198,7 @@ final class LogSimulation {
 
     private void damageWhileRunning(SegmentLog log) {
         damage(1 + random.nextInt(3), false);
+        if (compresses && random.nextBoolean()) compressSome(log);
         heal(log);
         expected.assertHeldBy(log);
     }

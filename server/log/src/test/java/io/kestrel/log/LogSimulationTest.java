@@ -1,7 +1,9 @@
 package io.kestrel.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +17,18 @@ class LogSimulationTest {
     @Test
     void soItDoesWithBatchesThatHoldNoEvents() {
         everySeed(1000, simulation -> simulation.withControlRecords().run());
+    }
+
+    @Test
+    void soItDoesWhileSegmentsAreCompressed() {
+        var runs = new AtomicLong();
+        var compressions = new AtomicLong();
+        everySeed(1000, simulation -> {
+            simulation.withControlRecords().withCompression().run();
+            runs.incrementAndGet();
+            compressions.addAndGet(simulation.compressions());
+        });
+        if (Long.getLong("seed") == null) assertThat(compressions.get()).isGreaterThan(5 * runs.get());
     }
 
     private static void everySeed(int usualCount, Consumer<LogSimulation> run) {

@@ -10,9 +10,11 @@ public final class EntryFormat {
     public static final int EVENTS_ONLY = 1;
     /** A batch may end in {@link ControlRecord}s. One that has none is still written in the first format. */
     public static final int CONTROL_RECORDS = 2;
+    /** Entries are as before, but a node may keep segments compressed, and hand them to others so. */
+    public static final int COMPRESSED_SEGMENTS = 3;
 
     public static final int OLDEST = EVENTS_ONLY;
-    public static final int NEWEST = CONTROL_RECORDS;
+    public static final int NEWEST = COMPRESSED_SEGMENTS;
 
     /** In every format a batch begins with a hash of all that follows, and then this number. */
     private static final int OFFSET = 16;

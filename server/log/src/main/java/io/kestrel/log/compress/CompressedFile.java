@@ -60,6 +60,11 @@ public record CompressedFile(int blockBytes, int contentChecksum, long contentBy
         return file;
     }
 
+    /** Where the table ends. */
+    public long firstBlockOffset() {
+        return HEADER_BYTES + Math.ceilDiv(contentBytes, blockBytes) * ROW_BYTES + Long.BYTES;
+    }
+
     /** The content, to be read from the bytes of this file. A read throws {@link DamagedBlockException}, or is right. */
     public ByteSource contentIn(ByteSource stored) {
         return (offset, length) -> read(stored, offset, Math.clamp(contentBytes - offset, 0, length));

@@ -3,6 +3,7 @@ package io.kestrel.log.read;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.segment.DamageList;
@@ -12,13 +13,13 @@ import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
@@ -38,7 +39,7 @@ public final class LogReader {
     /** A read within one segment. It gives null if the bytes are not the ones asked for. */
     private interface Attempt<T> {
         @Nullable
-        T read(FileChannel records, Offsets offsets) throws IOException;
+        T read(SegmentFile records, Offsets offsets) throws IOException;
     }
 
     private enum By {
@@ -129,7 +130,7 @@ public final class LogReader {
 
     /** The newest segments, whose offsets are in memory, are left to the page cache: everybody reads them. */
     private @Nullable LogRecord beginScanState(
-            List<Segment> catalogued, FileChannel records, Offsets offsets, long index) throws IOException {
+            List<Segment> catalogued, SegmentFile records, Offsets offsets, long index) throws IOException {
         int offset = offsets.entry(index);
         LogRecord record = recordAt(records, offsets, offset, index);
         if (record != null && offsets instanceof OffsetIndexFile old)
@@ -139,14 +140,13 @@ public final class LogReader {
 
     /** A verified {@link EventRecord}, at the start of the array. */
     public byte[] eventRecord(long position) {
-        byte[] record = read(
-                By.POSITION,
-                position,
-                Proof.REQUIRED,
-                (records, offsets) -> eventAt(records, offsets.event(position), position));
-        // Opening may wait, so it is done here on behalf of the reads that must not.
-        catalog.files.nonBlocking.open(catalog.ofPosition(position), catalog.segments());
-        return record;
+        return read(By.POSITION, position, Proof.REQUIRED, (records, offsets) -> {
+            byte[] record = eventAt(records, offsets.event(position), position);
+            // Opening may wait, so it is done here on behalf of the reads that must not. They decompress nothing.
+            if (record != null && !records.isCompressed())
+                catalog.files.nonBlocking.open(catalog.ofPosition(position), catalog.segments());
+            return record;
+        });
     }
 
     /** The same, or null if that might mean waiting. */
@@ -154,36 +154,36 @@ public final class LogReader {
         return position <= catalog.tip().chain().position() ? CachedEventReader.read(catalog, position) : null;
     }
 
-    public static @Nullable RecordHeader headerAt(FileChannel records, int offset, long index) throws IOException {
+    public static @Nullable RecordHeader headerAt(SegmentFile records, int offset, long index) throws IOException {
         byte[] bytes = new byte[RecordHeader.BYTES];
-        if (offset < 0 || Disk.read(records, offset, bytes, 0) < bytes.length) return null;
+        if (offset < 0 || records.read(offset, bytes, 0) < bytes.length) return null;
         RecordHeader header = RecordHeader.decode(bytes, 0, offset);
         return header != null && header.index() == index ? header : null;
     }
 
-    private static @Nullable LogRecord recordAt(FileChannel records, Offsets offsets, int offset, long index)
+    private static @Nullable LogRecord recordAt(SegmentFile records, Offsets offsets, int offset, long index)
             throws IOException {
         RecordHeader header = headerAt(records, offset, index);
         if (header == null || !offsets.vouchesFor(header)) return null;
         if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
         byte[] payload = new byte[header.payloadBytes()];
-        int read = Disk.read(records, (long) offset + RecordHeader.BYTES, payload, 0);
+        int read = records.read((long) offset + RecordHeader.BYTES, payload, 0);
         return read < payload.length ? null : LogRecord.verified(header, payload);
     }
 
-    private static byte @Nullable [] eventAt(FileChannel records, Offsets.Extent extent, long position)
+    private static byte @Nullable [] eventAt(SegmentFile records, Offsets.Extent extent, long position)
             throws IOException {
         if (extent.offset() < 0) return null;
         long gap = (long) extent.nextOffset() - extent.offset();
         boolean gapIsUseful = gap > EventRecord.HEADER_BYTES && gap <= MAX_UNCHECKED_BYTES;
         byte[] bytes = new byte[gapIsUseful ? (int) gap : TYPICAL_EVENT_BYTES];
-        int read = Disk.read(records, extent.offset(), bytes, 0);
+        int read = records.read(extent.offset(), bytes, 0);
         if (EventRecord.checksum(bytes, 0) != extent.checksum()) return null;
         int length = EventRecord.length(bytes, 0);
         if (length > read) {
             if (length > records.size() - extent.offset()) return null;
             bytes = Arrays.copyOf(bytes, length);
-            Disk.read(records, (long) extent.offset() + read, bytes, read);
+            records.read((long) extent.offset() + read, bytes, read);
         }
         return EventRecord.isIntact(bytes, 0, position) ? bytes : null;
     }
@@ -283,7 +283,7 @@ public final class LogReader {
             try {
                 Offsets offsets = offsetsOf(span, proven);
                 return offsets == null ? null : attempt.read(catalog.files.records(span.segment()), offsets);
-            } catch (NoSuchFileException e) {
+            } catch (NoSuchFileException | DamagedBlockException e) {
                 return null;
             } catch (ClosedByInterruptException e) {
                 throw e;

@@ -2,10 +2,10 @@ package io.kestrel.log.read;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.segment.LogRecord;
-import io.kestrel.log.segment.ReadAhead;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises readers that go through old segments in order: a new read view, a voter that catches up, an index that is
- * being rebuilt. Their next record comes from a {@link ReadAhead} that goes round the page cache, so terabytes can pass
+ * being rebuilt. Their next record comes from a {@link SegmentReader} that goes round the page cache, so terabytes can pass
  * without pushing out what purchases need, and with one system call for dozens of entries.
  *
  * <p>This is only a short cut. Whenever it gives null, the caller reads in the ordinary way, which also deals with damage.
@@ -33,12 +33,12 @@ public final class SequentialReadDetector implements Closeable {
         volatile long usedTick;
 
         @Nullable
-        ReadAhead in;
+        SegmentReader in;
     }
 
     private interface Use<T> {
         @Nullable
-        T at(ReadAhead in, Place place) throws IOException;
+        T at(SegmentReader in, Place place) throws IOException;
     }
 
     private final SegmentCatalog catalog;
@@ -141,9 +141,9 @@ public final class SequentialReadDetector implements Closeable {
     }
 
     private <T> @Nullable T step(ScanState scanState, Place last, long index, Use<T> use) throws IOException {
-        ReadAhead in = scanState.in;
+        SegmentReader in = scanState.in;
         if (in == null) {
-            in = ReadAhead.pastTheCache(last.segment.file(catalog.directory), _ -> {});
+            in = SegmentReader.pastTheCache(last.segment.file(catalog.directory), _ -> {});
             scanState.in = in;
         }
         Place place = last;
@@ -163,7 +163,7 @@ public final class SequentialReadDetector implements Closeable {
         return use.at(in, place);
     }
 
-    private static @Nullable LogRecord recordAt(ReadAhead in, Place place) throws IOException {
+    private static @Nullable LogRecord recordAt(SegmentReader in, Place place) throws IOException {
         return LogRecord.verified(
                 place.header, in.bytesAt(place.offset + RecordHeader.BYTES, place.header.payloadBytes()));
     }

@@ -10,6 +10,7 @@ import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -63,6 +64,7 @@ final class HolePatch {
     /** Another log's file is emptied, so that none of its records is left beyond ours. */
     private void setAside() throws IOException {
         Path file = segment.file(catalog.directory);
+        if (!hole.isWholeFile()) SegmentRewrite.decompress(catalog.directory, segment);
         new Quarantine(catalog.directory).copy(file, hole.offset(), hole.endOffset());
         if (!hole.isWholeFile() || segment.equals(catalog.tail().segment())) return;
         try (var channel = Disk.openForWriting(file)) {

@@ -173,7 +173,7 @@ public final class LogRepair {
     private Inspection inspect(long index, LongConsumer onBytesRead) {
         try {
             while (true) {
-                long truncations = truncationsOnceSettled();
+                long truncations = catalog.truncationsOnceSettled();
                 SegmentCatalog.Span span = catalog.ofIndex(index);
                 Segment segment = span.segment();
                 long lastIndex = catalog.lastIndexOf(span);
@@ -194,15 +194,6 @@ public final class LogRepair {
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot check the log in " + catalog.directory, e);
-        }
-    }
-
-    private long truncationsOnceSettled() {
-        catalog.rewriting.lock();
-        try {
-            return catalog.truncations();
-        } finally {
-            catalog.rewriting.unlock();
         }
     }
 

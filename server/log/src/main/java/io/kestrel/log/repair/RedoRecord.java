@@ -5,6 +5,7 @@ import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentRewrite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -61,6 +62,7 @@ public final class RedoRecord {
     /** The note never outlives a full disk: once the log had moved on, its bytes would be stale. */
     private void apply(Segment segment, long offset, byte[] bytes) throws IOException {
         boolean written = Disk.unlessFull(() -> {
+            SegmentRewrite.decompress(directory, segment);
             try (var file = Disk.openForWriting(segment.file(directory))) {
                 BadSectors.clear(file, offset, offset + bytes.length);
                 Disk.write(file, offset, bytes);

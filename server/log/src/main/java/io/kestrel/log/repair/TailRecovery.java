@@ -12,6 +12,8 @@ import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentFile;
+import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
 import io.kestrel.log.write.DataLossMarker;
@@ -79,7 +81,8 @@ public final class TailRecovery {
 
     /** What is cut off is set aside first. Bytes that the disk may yet give back cannot be, so they are never cut. */
     private void requireReadableFrom(long offset, SegmentScan scan) throws DyingDiskException {
-        if (scan.badSectors().higher(offset - BadSectors.BYTES) != null)
+        long from = scan.isCompressed() ? 0 : offset;
+        if (scan.badSectors().higher(from - BadSectors.BYTES) != null)
             throw new DyingDiskException("The end of " + scan.table().segment().file(directory) + " cannot be read");
     }
 
@@ -109,6 +112,8 @@ public final class TailRecovery {
             Files.deleteIfExists(segment.file(directory));
             Disk.syncDirectory(directory);
         }
+        // A copy, a truncation or the loss of later files can leave a compressed segment last.
+        SegmentRewrite.decompress(directory, table.segment());
         cutBytes += setAside(file, endOffset);
         Files.deleteIfExists(table.segment().offsetIndex(directory));
         try (var channel = Disk.openForWriting(file)) {
@@ -142,7 +147,7 @@ public final class TailRecovery {
     }
 
     private RecordHeader lastHeader() throws IOException {
-        try (var file = FileChannel.open(table.segment().file(directory))) {
+        try (var file = SegmentFile.open(table.segment().file(directory))) {
             RecordHeader header = LogReader.headerAt(file, table.entry(table.lastIndex()), table.lastIndex());
             if (header == null)
                 throw new IOException("the last segment in " + directory + " changed while it was read");

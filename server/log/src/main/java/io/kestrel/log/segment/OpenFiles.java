@@ -20,7 +20,7 @@ public final class OpenFiles implements Closeable {
 
     private final Path directory;
     private final int capacity;
-    private final Map<Key, FileChannel> open = new ConcurrentHashMap<>();
+    private final Map<Key, SegmentFile> open = new ConcurrentHashMap<>();
     private final LinkedHashSet<Key> oldestFirst = new LinkedHashSet<>();
     /** Counts the calls of {@link #forget}. */
     private volatile long forgotten;
@@ -33,12 +33,12 @@ public final class OpenFiles implements Closeable {
         this.nonBlocking = new NonBlockingFiles(directory);
     }
 
-    public FileChannel records(Segment segment) throws IOException {
+    public SegmentFile records(Segment segment) throws IOException {
         return get(new Key(segment, false));
     }
 
     public FileChannel offsetIndex(Segment segment) throws IOException {
-        return get(new Key(segment, true));
+        return get(new Key(segment, true)).channel();
     }
 
     /** Call after a segment's files may have been removed or replaced. */
@@ -56,22 +56,22 @@ public final class OpenFiles implements Closeable {
         while (!oldestFirst.isEmpty()) close(oldestFirst.getFirst());
     }
 
-    private FileChannel get(Key key) throws IOException {
-        FileChannel channel = open.get(key);
+    private SegmentFile get(Key key) throws IOException {
+        SegmentFile channel = open.get(key);
         return channel != null && channel.isOpen() ? channel : open(key);
     }
 
     /** Opening may wait for the disk, so it holds no lock. */
-    private FileChannel open(Key key) throws IOException {
+    private SegmentFile open(Key key) throws IOException {
         Path file = key.offsetIndex()
                 ? key.segment().offsetIndex(directory)
                 : key.segment().file(directory);
         while (true) {
             if (closed) throw new IOException("the log is closed");
             long forgottenBefore = forgotten;
-            FileChannel fresh = FileChannel.open(file);
-            FileChannel kept;
-            FileChannel surplus;
+            SegmentFile fresh = SegmentFile.open(file);
+            SegmentFile kept;
+            SegmentFile surplus;
             synchronized (this) {
                 kept = open.get(key);
                 if (kept != null && kept.isOpen()) {
@@ -91,7 +91,7 @@ public final class OpenFiles implements Closeable {
     }
 
     /** Returns the file that has to make room, if one has. */
-    private @Nullable FileChannel add(Key key, FileChannel channel) {
+    private @Nullable SegmentFile add(Key key, SegmentFile channel) {
         open.put(key, channel);
         oldestFirst.addLast(key);
         return oldestFirst.size() > capacity ? open.remove(oldestFirst.removeFirst()) : null;
@@ -99,7 +99,7 @@ public final class OpenFiles implements Closeable {
 
     private void close(Key key) throws IOException {
         oldestFirst.remove(key);
-        FileChannel channel = open.remove(key);
+        SegmentFile channel = open.remove(key);
         if (channel != null) channel.close();
     }
 }

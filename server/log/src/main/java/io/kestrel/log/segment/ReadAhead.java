@@ -3,7 +3,6 @@ package io.kestrel.log.segment;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
-import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -20,8 +19,8 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a segment front to back in large pieces, however small its records are. */
-public final class ReadAhead implements Closeable {
+/** Reads a file front to back, as it is stored, in large pieces, however small its records are. */
+final class ReadAhead implements SegmentReader {
     private static final int LEAST_DIRECT_BYTES = 256 << 10;
     /**
      * Pieces begin at multiples of this, which suits direct I/O with any block size. A disk that takes a millisecond to
@@ -62,7 +61,7 @@ public final class ReadAhead implements Closeable {
     }
 
     /** Reads the disk itself and leaves nothing in the page cache, where the file system can do that. */
-    public static ReadAhead pastTheCache(Path segment, LongConsumer onBytesRead) throws IOException {
+    static ReadAhead pastTheCache(Path segment, LongConsumer onBytesRead) throws IOException {
         if (!segment.getFileSystem().equals(FileSystems.getDefault()) || Files.size(segment) < LEAST_DIRECT_BYTES)
             return of(segment, onBytesRead);
         FileChannel direct = null;
@@ -89,15 +88,17 @@ public final class ReadAhead implements Closeable {
         }
     }
 
-    long size() {
+    @Override
+    public long size() {
         return size;
     }
 
-    /** The offsets of those that have been met so far. */
-    NavigableSet<Long> badSectors() {
+    @Override
+    public NavigableSet<Long> badSectors() {
         return badSectors;
     }
 
+    @Override
     public @Nullable RecordHeader headerAt(long offset) throws IOException {
         if (touchesBadSector(offset, RecordHeader.BYTES)) return null;
         if (available(offset) >= RecordHeader.BYTES)
@@ -106,7 +107,7 @@ public final class ReadAhead implements Closeable {
         return bytes == null ? null : RecordHeader.decode(bytes, 0, offset);
     }
 
-    /** Null if the file ends first, or a bad sector is in the way. */
+    @Override
     public byte @Nullable [] bytesAt(long offset, int length) throws IOException {
         if (offset + length > size) return null;
         byte[] bytes = new byte[length];

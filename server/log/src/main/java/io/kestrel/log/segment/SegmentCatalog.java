@@ -78,6 +78,16 @@ public final class SegmentCatalog {
         return truncations.get();
     }
 
+    /** The same, but it waits for a truncation that is under way. */
+    public long truncationsOnceSettled() {
+        rewriting.lock();
+        try {
+            return truncations();
+        } finally {
+            rewriting.unlock();
+        }
+    }
+
     public void retreatTo(Fingerprint newTip) {
         truncations.incrementAndGet();
         tip = newTip;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a whole segment and checks all of it: checksums, hashes and the chain. It steps over damage. */
 public final class SegmentScan {
     private interface Opening {
-        ReadAhead open() throws IOException;
+        SegmentReader open() throws IOException;
     }
 
     private final Segment segment;
@@ -37,6 +37,7 @@ public final class SegmentScan {
 
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
+    private boolean compressed;
     private boolean chainIsInterrupted;
     private long position;
     private long offset;
@@ -53,14 +54,14 @@ public final class SegmentScan {
     /** Scans the last segment, whose end only the file itself knows. */
     public static SegmentScan ofTail(Path directory, Segment segment) throws IOException {
         var scan = new SegmentScan(segment, null);
-        scan.read(() -> ReadAhead.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
+        scan.read(() -> SegmentReader.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
         return scan;
     }
 
     public static SegmentScan through(
             long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
             throws IOException {
-        return new SegmentScan(segment, before).readThrough(lastIndex, directory, onBytesRead);
+        return new SegmentScan(segment, before).readThrough(lastIndex, segment.file(directory), onBytesRead);
     }
 
     /** Scans a file that has just been written, and so through the page cache. {@code onRecord} hears of the intact records. */
@@ -69,8 +70,15 @@ public final class SegmentScan {
             throws IOException {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
-        scan.read(() -> ReadAhead.of(segment.file(directory), _ -> {}), lastIndex);
+        scan.read(() -> SegmentReader.of(segment.file(directory), _ -> {}), lastIndex);
         return scan;
+    }
+
+    /** Scans, from the disk itself, a file that is meant to replace a finished segment's. */
+    public static SegmentScan ofDraft(
+            Path draft, Segment segment, ChainHead before, long lastIndex, LongConsumer onBytesRead)
+            throws IOException {
+        return new SegmentScan(segment, before).readThrough(lastIndex, draft, onBytesRead);
     }
 
     /** Also holds the file against what the running log knows of it. Another log's is one long hole. */
@@ -84,7 +92,7 @@ public final class SegmentScan {
         var scan = new SegmentScan(segment, before);
         SegmentTable tail = catalog.tail();
         if (tail.segment().equals(segment)) scan.written = tail;
-        scan.readThrough(lastIndex, catalog.directory, onBytesRead);
+        scan.readThrough(lastIndex, segment.file(catalog.directory), onBytesRead);
         if (scan.written != null) return scan;
 
         boolean foreign = scan.brokenAtIndex != 0 && catalog.segmentDigests.at(lastIndex) != null;
@@ -99,9 +107,9 @@ public final class SegmentScan {
         return nothing;
     }
 
-    private SegmentScan readThrough(long lastIndex, Path directory, LongConsumer onBytesRead) throws IOException {
+    private SegmentScan readThrough(long lastIndex, Path file, LongConsumer onBytesRead) throws IOException {
         // A copy in the page cache would hide damage to the disk.
-        read(() -> ReadAhead.pastTheCache(segment.file(directory), onBytesRead), lastIndex);
+        read(() -> SegmentReader.pastTheCache(file, onBytesRead), lastIndex);
         long next = table.lastIndex() + 1;
         if (next <= lastIndex) holes.add(new Hole(next, lastIndex, offset, Hole.OPEN));
         return this;
@@ -117,6 +125,11 @@ public final class SegmentScan {
 
     public NavigableSet<Long> badSectors() {
         return badSectors;
+    }
+
+    /** If so, the offsets of {@link #badSectors} cannot be compared with those of records. */
+    public boolean isCompressed() {
+        return compressed;
     }
 
     /** Null if damage hides it. */
@@ -150,8 +163,9 @@ public final class SegmentScan {
     }
 
     private void read(Opening file, long lastIndex) throws IOException {
-        try (ReadAhead in = file.open()) {
+        try (SegmentReader in = file.open()) {
             badSectors = in.badSectors();
+            compressed = in instanceof DecompressingReader;
             while (table.lastIndex() < lastIndex) {
                 RecordHeader header = in.headerAt(offset);
                 if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {
@@ -165,7 +179,7 @@ public final class SegmentScan {
         }
     }
 
-    private void readRecord(ReadAhead in, RecordHeader header) throws IOException {
+    private void readRecord(SegmentReader in, RecordHeader header) throws IOException {
         LogRecord record = verified(header, in.bytesAt(offset + RecordHeader.BYTES, header.payloadBytes()));
         if (record == null) {
             holes.add(new Hole(header.index(), header.index(), offset, offset + header.recordBytes()));
@@ -198,7 +212,7 @@ public final class SegmentScan {
         return batch == null ? chain.equals(record.header().chain()) : chain.accepts(batch);
     }
 
-    private boolean skipToNextHeader(ReadAhead in, long lastIndex) throws IOException {
+    private boolean skipToNextHeader(SegmentReader in, long lastIndex) throws IOException {
         long missing = table.lastIndex() + 1;
         for (long at = offset + RecordHeader.BYTES; at + RecordHeader.BYTES <= in.size(); at++) {
             RecordHeader next = in.headerAt(at);

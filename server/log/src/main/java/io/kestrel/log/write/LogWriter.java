@@ -13,6 +13,7 @@ import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
 import java.io.Closeable;
@@ -172,6 +173,8 @@ public final class LogWriter implements Closeable {
                     .table();
         long endOffset = last == null ? 0 : table.entry(index) + last.recordBytes();
         check(last == null || table.entry(index) != Offsets.UNKNOWN, "the last entry to keep has just been read");
+
+        onceThereIsRoom(() -> SegmentRewrite.decompress(directory, keep));
 
         var quarantine = new Quarantine(directory);
         if (setAside) new DataLossMarker(directory).write(catalog.tip().index());

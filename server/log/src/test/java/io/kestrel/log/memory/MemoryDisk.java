@@ -65,6 +65,11 @@ public final class MemoryDisk {
         nextWriteFindsNoSpace = true;
     }
 
+    /** Calls off {@link #runOutOfSpaceOnce}. */
+    public void findSpace() {
+        nextWriteFindsNoSpace = false;
+    }
+
     public void setFull(boolean isFull) {
         full = isFull;
     }

@@ -53,7 +53,7 @@ class OpenFilesTest {
         Files.writeString(SLOW.file(folder), "first");
         Files.writeString(OTHER.file(folder), "other");
         try (var files = new OpenFiles(folder, 1)) {
-            FileChannel first = files.records(SLOW);
+            SegmentFile first = files.records(SLOW);
             assertThat(files.records(OTHER).isOpen()).isTrue();
             assertThat(first.isOpen()).isFalse();
         }

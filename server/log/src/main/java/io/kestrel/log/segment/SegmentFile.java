@@ -1,0 +1,85 @@
+package io.kestrel.log.segment;
+
+import io.kestrel.log.compress.ByteSource;
+import io.kestrel.log.compress.CompressedFile;
+import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.log.io.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a segment's records at any offset, whether its file is plain or a {@link CompressedFile}. Both have the same name, so
+ * that one rename replaces one with the other, and the first bytes tell them apart. Offsets and sizes are always those of the
+ * plain form. Thread-safe.
+ *
+ * <p>A compressed file with a damaged header passes for a plain one in which no record is intact.
+ */
+public final class SegmentFile implements Closeable {
+    private final FileChannel channel;
+    private volatile @Nullable CompressedFile compressed;
+    private volatile boolean formIsKnown;
+
+    private SegmentFile(FileChannel channel) {
+        this.channel = channel;
+    }
+
+    public static SegmentFile open(Path file) throws IOException {
+        return new SegmentFile(FileChannel.open(file));
+    }
+
+    public boolean isCompressed() throws IOException {
+        return header() != null;
+    }
+
+    public long size() throws IOException {
+        return header() instanceof CompressedFile file ? file.contentBytes() : channel.size();
+    }
+
+    /** What it takes on the disk. */
+    public long storedBytes() throws IOException {
+        return channel.size();
+    }
+
+    /**
+     * As {@link Disk#read}.
+     *
+     * @throws DamagedBlockException if a block of a compressed file fails its checksum
+     */
+    public int read(long offset, byte[] target, int from) throws IOException {
+        if (!(header() instanceof CompressedFile file)) return Disk.read(channel, offset, target, from);
+        byte[] bytes = file.contentIn(ByteSource.of(channel)).read(offset, target.length - from);
+        System.arraycopy(bytes, 0, target, from, bytes.length);
+        return from + bytes.length;
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private @Nullable CompressedFile header() throws IOException {
+        if (formIsKnown) return compressed;
+        try {
+            compressed = CompressedFile.open(ByteSource.of(channel));
+        } catch (DamagedBlockException plain) {
+            // A record's header never passes for that of a compressed file.
+        } catch (IOException e) {
+            // The rest of a plain file can be read without its first sector.
+            if (Disk.isUnreadable(e)) return null;
+            throw e;
+        }
+        formIsKnown = true;
+        return compressed;
+    }
+
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    FileChannel channel() {
+        return channel;
+    }
+}
