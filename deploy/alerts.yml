@@ -33,9 +33,16 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, stalled, or damaged where no peer has a copy. See its log."
 
+      - alert: KestrelDiskFullSoon
+        expr: kestrel_disk_full_in_seconds < 2 * 3600
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}, and then it refuses appends. Enlarge the volume of every node."
+
       - alert: KestrelDiskFilling
         expr: >
-          predict_linear(kestrel_disk_free_bytes[1h], 24 * 3600) < 0
+          kestrel_disk_full_in_seconds < 24 * 3600
             or kestrel_disk_free_bytes / kestrel_disk_size_bytes < 0.1
         for: 15m
         labels: {severity: ticket}

@@ -21,6 +21,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.concurrent.CancellationException;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ public final class SegmentCompressor {
     private final LogReader reader;
     private final DamageList damage;
     private final LogRepair repair;
+    private volatile boolean closed;
 
     SegmentCompressor(SegmentCatalog catalog, LogReader reader, DamageList damage, LogRepair repair) {
         this.catalog = catalog;
@@ -65,8 +67,29 @@ public final class SegmentCompressor {
      * After any failure, a full disk included, the segment is whole in one form or the other.
      *
      * @param onBytesRead may block to slow this, or throw to end it
+     * @throws CancellationException if the log is closed meanwhile
      */
-    public Outcome compress(Segment segment, LongConsumer onBytesRead) throws IOException {
+    public synchronized Outcome compress(Segment segment, LongConsumer onBytesRead) throws IOException {
+        requireOpen();
+        return rewrite(segment, bytes -> {
+            requireOpen();
+            onBytesRead.accept(bytes);
+        });
+    }
+
+    /** Waits for work in progress to end. Otherwise it could touch the files of a log that has been opened again. */
+    void close() {
+        closed = true;
+        synchronized (this) {
+            LOG.debug("Nothing in {} is being compressed", catalog.directory);
+        }
+    }
+
+    private void requireOpen() {
+        if (closed) throw new CancellationException("the log is closed");
+    }
+
+    private Outcome rewrite(Segment segment, LongConsumer onBytesRead) throws IOException {
         long truncations = catalog.truncationsOnceSettled();
         SegmentCatalog.Span span = catalog.ofIndex(segment.firstIndex());
         if (!span.segment().equals(segment) || span.next() == null || damage.has(segment))

@@ -251,6 +251,7 @@ public final class SegmentLog implements AutoCloseable {
     @Override
     public void close() {
         closed.countDown();
+        compressor.close();
         try (var _ = catalog.files;
                 sequentialReads;
                 writer) {

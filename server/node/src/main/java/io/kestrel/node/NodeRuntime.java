@@ -15,6 +15,7 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.copy.FileService;
+import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.heal.Resync;
@@ -35,6 +36,7 @@ import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,7 +125,10 @@ final class NodeRuntime implements AutoCloseable {
                 size.subscriptionPace(),
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
-        if (!follows) own(new FileService(config.folder(), state, consensus, network, config.onFatal()));
+        BooleanSupplier beingCopied = follows
+                ? () -> false
+                : own(new FileService(config.folder(), state, consensus, network, config.onFatal()))::isGivingSegments;
+        DiskUpkeep disk = own(new DiskUpkeep(config, state, consensus, beingCopied));
         ObjectStore archive = null;
         Archiver archiver = null;
         if (config.archive() instanceof ArchiveOptions options) {
@@ -159,6 +164,7 @@ final class NodeRuntime implements AutoCloseable {
                         CatchUpGauge.of(state, readIndex),
                         fileCatchUp,
                         archiver == null ? null : archiver.health(),
+                        disk,
                         clockSkew),
                 traffic,
                 memory);
@@ -169,6 +175,7 @@ final class NodeRuntime implements AutoCloseable {
         healing.watch(consensus, indexer);
         fileCatchUp.start();
         if (archiver != null) archiver.start();
+        disk.start();
     }
 
     NodeStore store() {

@@ -10,6 +10,7 @@ import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.archive.ArchiveHealth;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.copy.FileCatchUp;
+import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.state.LocalState;
@@ -36,6 +37,7 @@ record StatusReport(
         CatchUpGauge catchUp,
         FileCatchUp fileCatchUp,
         @Nullable ArchiveHealth archive,
+        DiskUpkeep disk,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
@@ -77,6 +79,7 @@ record StatusReport(
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
         List<String> warnings = new ArrayList<>(consensus.warnings());
         clockSkew.warning().ifPresent(warnings::add);
+        disk.warning().ifPresent(warnings::add);
         // A node that is not ready does not look at the archive.
         if (archive != null && state.readiness().isReady()) {
             warnings.addAll(archive.warnings());
@@ -90,6 +93,8 @@ record StatusReport(
         if (progress != null) details.put("catchUp", progress.details());
         details.put("indexRebuilds", state.indexer().rebuilds());
         details.put("healing", healing.details());
+        details.put("diskSpace", disk.spaceDetails());
+        details.put("compression", disk.compressionDetails());
         details.put("tree", tree.details());
 
         details.put("subscriptions", subscriptions.count());

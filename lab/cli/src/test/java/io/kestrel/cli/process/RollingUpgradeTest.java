@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** From the previous entry format to the newest. A node that is held to the previous one stands for the previous release. */
+/** From the first entry format to the newest. A node that is held to the first stands for an earlier release. */
 class RollingUpgradeTest extends RealProcessTest {
-    private static final int OLD = EntryFormat.NEWEST - 1;
+    private static final int OLD = EntryFormat.EVENTS_ONLY;
     private static final List<String> HELD_BACK = List.of("--max-entry-format", String.valueOf(OLD));
 
     @Test

@@ -65,6 +65,8 @@ public enum Fault {
     COPY_SOURCE_DIES(Reach.SCRIPTED, Edition.V3),
     /** An empty voter copies files, and they are damaged at their source meanwhile. */
     COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V3),
+    /** Power fails while a voter replaces a segment with its compressed form. */
+    POWER_LOSS_WHILE_COMPRESSING(Reach.SCRIPTED, Edition.V3),
     /** The cluster keeps an archive, in a bucket that stalls, fails and damages bytes by turns. */
     FAULTY_BUCKET(Reach.THROUGHOUT, Edition.V3);
 

@@ -84,6 +84,7 @@ final class Nemesis {
                 case EXPIRED_SEAL -> rejoin.expiredSeal(episode);
                 case COPY_SOURCE_DIES -> copies.sourceDies(episode);
                 case COPY_SOURCE_DAMAGED -> copies.sourceIsDamaged(episode);
+                case POWER_LOSS_WHILE_COMPRESSING -> new CompressionEpisodes(rig, machines, dice).powerFails(episode);
                 default -> play(fault, episode);
             }
             healed = false;
@@ -322,6 +323,7 @@ final class Nemesis {
                     COPY_SOURCE_DIES,
                     COPY_SOURCE_DAMAGED,
                     FAULTY_BUCKET,
+                    POWER_LOSS_WHILE_COMPRESSING,
                     AMNESIA,
                     MEMBERSHIP_CHANGE,
                     WIPED_MAJORITY,

@@ -45,6 +45,7 @@ final class Rig implements AutoCloseable {
                 .secure(options.secure())
                 .customise(spec -> bucket == null ? spec : bucket.install(spec))
                 .customise(spec -> inNarrowTree(spec, options))
+                .customise(spec -> options.edition().includes(Edition.V3) ? Machine.compressingIfOdd(spec) : spec)
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
                         .withMainClass(options.nodeMain())
                         .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)));

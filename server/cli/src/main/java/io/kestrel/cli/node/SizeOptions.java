@@ -3,6 +3,7 @@ package io.kestrel.cli.node;
 import static io.kestrel.cli.node.NodeOptions.atLeast;
 
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.log.segment.LogOptions.Compression;
 import io.kestrel.node.config.NodeSize;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,16 @@ final class SizeOptions {
     @Option(names = "--segment-mib", paramLabel = "MIB", description = "The size of a log file.")
     @Nullable
     Integer segmentMib;
+
+    @Option(
+            names = "--compress-after-minutes",
+            paramLabel = "MINUTES",
+            description = "How old a log file must be before it is compressed, at a quiet time. Default: 60.")
+    @Nullable
+    Integer compressAfterMinutes;
+
+    @Option(names = "--no-compression", description = "Compresses no log file. Those that are compressed stay so.")
+    boolean noCompression;
 
     @Option(names = "--index-memory-mib", paramLabel = "MIB", description = "Heap for the index of recent events.")
     @Nullable
@@ -82,6 +93,11 @@ final class SizeOptions {
                 throw CommandFailure.invalid("--segment-mib must be at most " + MOST_SEGMENT_MIB + ".");
             size = size.withLog(size.log().withSegmentBytes(atLeast(1, "--segment-mib", segmentMib) << 20));
         }
+        if (compressAfterMinutes != null) {
+            Duration age = Duration.ofMinutes(atLeast(0, "--compress-after-minutes", compressAfterMinutes));
+            size = size.withLog(size.log().withCompression(Compression.olderThan(age)));
+        }
+        if (noCompression) size = size.withLog(size.log().withCompression(Compression.NEVER));
         if (indexMemoryMib != null)
             size = size.withIndex(
                     size.index().withMemoryBytes((long) atLeast(1, "--index-memory-mib", indexMemoryMib) << 20));

@@ -9,8 +9,10 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Table;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -45,7 +47,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static String describe(ClusterProbe survey) {
-        var table = new Table("NODE", "GRPC", "ROLE", "READY", "TERM", "HEAD", "RELEASE");
+        var table = new Table("NODE", "GRPC", "ROLE", "READY", "TERM", "HEAD", "RELEASE", "DISK FULL IN");
         survey.answers()
                 .forEach((address, answer) -> answer.ifPresentOrElse(
                         status -> table.add(
@@ -55,11 +57,12 @@ public final class StatusCommand implements Callable<Integer> {
                                 status.ready() ? "yes" : "no",
                                 status.term(),
                                 status.head(),
-                                status.details().getOrDefault("release", "?")),
-                        () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-", "-")));
+                                status.details().getOrDefault("release", "?"),
+                                diskFullIn(status)),
+                        () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-", "-", "-")));
         for (Member member : survey.voters()) {
             if (member.grpcAddress().isEmpty() && survey.statusOf(member.id()).isEmpty())
-                table.add(member.id(), "?", "not heard from", "no", "-", "-", "-");
+                table.add(member.id(), "?", "not heard from", "no", "-", "-", "-", "-");
         }
         return table
                 + survey.statuses().stream()
@@ -68,6 +71,15 @@ public final class StatusCommand implements Callable<Integer> {
                                 + status.waitingFor())
                         .collect(Collectors.joining())
                 + survey.statuses().stream().flatMap(StatusCommand::warnings).collect(Collectors.joining());
+    }
+
+    private static String diskFullIn(NodeStatus status) {
+        if (!(status.details().get("diskSpace") instanceof Map<?, ?> space
+                && space.get("fullInSeconds") instanceof Number seconds)) return "-";
+        Duration time = Duration.ofSeconds(seconds.longValue());
+        if (time.toDays() > 365) return "over a year";
+        if (time.toDays() >= 2) return time.toDays() + " days";
+        return time.toHours() >= 2 ? time.toHours() + " hours" : time.toMinutes() + " min";
     }
 
     private static Stream<String> warnings(NodeStatus status) {

@@ -115,6 +115,14 @@ public final class Metrics {
         gauge("disk_free_bytes", "Free space for the data folder", () -> disk.freeBytes());
         gauge("disk_size_bytes", "The size of the data folder's volume", () -> disk.totalBytes());
         gauge(
+                "disk_full_in_seconds",
+                "Until the disk is full, at the rate of the last hour; infinite if it is not filling",
+                () -> figures.find("diskSpace.fullInSeconds") instanceof Number seconds
+                        ? seconds
+                        : (Number) Double.POSITIVE_INFINITY);
+        counter("compressed_segments", "Segments that this node has compressed", detail("compression.segments"));
+        counter("compression_saved_bytes", "Disk space that this has freed", detail("compression.savedBytes"));
+        gauge(
                 "disk_troubled",
                 "Whether the disk is full, stalled or damaged",
                 () -> figures.find("disk") instanceof String state && !state.equals("fit") ? 1 : 0);

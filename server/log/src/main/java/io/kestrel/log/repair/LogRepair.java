@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ public final class LogRepair {
     private final LogWriter writer;
     private final DamageList damage;
     private final int segmentBytes;
+    private final AtomicLong repairedSegments = new AtomicLong();
     private int rewrittenSectors;
 
     public LogRepair(SegmentCatalog catalog, LogReader reader, LogWriter writer, DamageList damage, int segmentBytes) {
@@ -71,6 +73,11 @@ public final class LogRepair {
      */
     public long brokenAtIndex() {
         return damage.brokenAtIndex();
+    }
+
+    /** How often entries have been written into a segment. That leaves it plain, if it was compressed. */
+    public long repairedSegments() {
+        return repairedSegments.get();
     }
 
     public long rebuiltOffsetIndexes() {
@@ -109,7 +116,10 @@ public final class LogRepair {
             }
         }
 
-        if (repaired > 0) countRewritten(before.scan().badSectors().size());
+        if (repaired > 0) {
+            repairedSegments.incrementAndGet();
+            countRewritten(before.scan().badSectors().size());
+        }
 
         long unreadable = 0;
         // Deleted segments have come back as files of their own, so there may now be several to look at.

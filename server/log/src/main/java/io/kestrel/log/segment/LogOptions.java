@@ -21,9 +21,25 @@ public record LogOptions(
         int reserveBytes,
         long minFreeBytes,
         Scrubbing scrubbing,
+        Compression compression,
         ChainHead origin) {
     /** How fast a node rereads its files to find damage, and how long it rests after each pass over them. */
     public record Scrubbing(long bytesPerSecond, Duration rest) {}
+
+    /**
+     * When a node compresses a finished segment.
+     *
+     * @param after how long ago its file must have been written
+     * @param quietEventsPerSecond while the log grows faster than this, nothing is compressed
+     */
+    public record Compression(boolean enabled, Duration after, long quietEventsPerSecond) {
+        public static final Compression USUAL = new Compression(true, Duration.ofHours(1), 10_000);
+        public static final Compression NEVER = new Compression(false, Duration.ZERO, 0);
+
+        public static Compression olderThan(Duration age) {
+            return new Compression(true, age, USUAL.quietEventsPerSecond());
+        }
+    }
 
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
@@ -42,34 +58,53 @@ public record LogOptions(
                 4 << 20,
                 64 << 20,
                 new Scrubbing(16 << 20, Duration.ofSeconds(5)),
+                Compression.USUAL,
                 ChainHead.EMPTY);
     }
 
     /** Small enough that a few appends cross every boundary. */
     public static LogOptions tiny() {
-        return new LogOptions(4096, 8, 1024, 4096, 0, new Scrubbing(128 << 20, Duration.ofSeconds(1)), ChainHead.EMPTY);
+        return new LogOptions(
+                4096,
+                8,
+                1024,
+                4096,
+                0,
+                new Scrubbing(128 << 20, Duration.ofSeconds(1)),
+                Compression.NEVER,
+                ChainHead.EMPTY);
     }
 
     public LogOptions withSegmentBytes(int bytes) {
-        return new LogOptions(bytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, origin);
+        return new LogOptions(
+                bytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, compression, origin);
     }
 
     public LogOptions withOpenFiles(int files) {
-        return new LogOptions(segmentBytes, files, prepareBytes, reserveBytes, minFreeBytes, scrubbing, origin);
+        return new LogOptions(
+                segmentBytes, files, prepareBytes, reserveBytes, minFreeBytes, scrubbing, compression, origin);
     }
 
     public LogOptions withPrepareBytes(int bytes) {
-        return new LogOptions(segmentBytes, openFiles, bytes, reserveBytes, minFreeBytes, scrubbing, origin);
+        return new LogOptions(
+                segmentBytes, openFiles, bytes, reserveBytes, minFreeBytes, scrubbing, compression, origin);
     }
 
     public LogOptions withScrubbing(long bytesPerSecond, Duration rest) {
         var pace = new Scrubbing(bytesPerSecond, rest);
-        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, pace, origin);
+        return new LogOptions(
+                segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, pace, compression, origin);
+    }
+
+    public LogOptions withCompression(Compression when) {
+        return new LogOptions(
+                segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, when, origin);
     }
 
     /** The first event will be at {@code position + 1}. */
     public LogOptions startingAfter(long position) {
         var start = new ChainHead(position, ChainHash.ZERO, 0);
-        return new LogOptions(segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, start);
+        return new LogOptions(
+                segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, compression, start);
     }
 }

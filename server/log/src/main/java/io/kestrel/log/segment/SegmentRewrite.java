@@ -32,6 +32,11 @@ public final class SegmentRewrite implements Closeable {
         return new SegmentRewrite(file, COMPRESSING);
     }
 
+    /** Whether the file is the draft of a compressed segment. */
+    public static boolean isCompressedDraft(Path file) {
+        return file.toString().endsWith(COMPRESSING);
+    }
+
     /** Deletes what a crash left. */
     public static void deleteDrafts(Path directory) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
@@ -103,6 +108,6 @@ public final class SegmentRewrite implements Closeable {
     }
 
     private static boolean isDraft(Path file) {
-        return file.toString().endsWith(COMPRESSING) || file.toString().endsWith(DECOMPRESSING);
+        return isCompressedDraft(file) || file.toString().endsWith(DECOMPRESSING);
     }
 }

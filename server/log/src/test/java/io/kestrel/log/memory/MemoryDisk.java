@@ -42,6 +42,7 @@ public final class MemoryDisk {
     private boolean nextWriteFindsNoSpace;
     private boolean ignoresSyncs;
     private volatile boolean full;
+    private Runnable afterSync = () -> {};
     private long bytesRead;
     private int openFiles;
 
@@ -55,6 +56,11 @@ public final class MemoryDisk {
 
     public void crashAfter(long changes) {
         stepsToCrash = changes;
+    }
+
+    /** For what another thread, or the disk itself, does just after a file has been synced. */
+    public void afterSync(Runnable action) {
+        afterSync = action;
     }
 
     public void failNextSync() {
@@ -197,6 +203,7 @@ public final class MemoryDisk {
             throw new IOException("Input/output error");
         }
         if (!ignoresSyncs) file.sync();
+        afterSync.run();
     }
 
     void syncFolder(String folder) {

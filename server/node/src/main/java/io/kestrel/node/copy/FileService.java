@@ -11,6 +11,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PageCache;
+import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.state.AppliedBatches;
@@ -20,7 +21,6 @@ import io.kestrel.node.work.Unavailable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +41,7 @@ public final class FileService implements AutoCloseable {
     private static final int MOST_RANGE_BYTES = 1 << 20;
 
     private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long GIVING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A source's files lag its log by a few memtables. This bounds what a question about a digest can cost. */
     private static final long MOST_EVENTS_UNDONE = 50_000_000;
@@ -58,6 +59,8 @@ public final class FileService implements AutoCloseable {
     /** Apart, so that its answers do not wait for the disk behind ranges of files. */
     private final ThreadPoolExecutor answering = newPool("kestrel-files-witness-", 1);
 
+    private volatile long givingUntilNanos = System.nanoTime();
+
     public FileService(
             Path dataFolder, LocalState state, Consensus consensus, PeerNetwork network, Consumer<Throwable> onFatal) {
         this.state = state;
@@ -73,6 +76,11 @@ public final class FileService implements AutoCloseable {
         serve(network, PeerServices.FILE_RANGE, reading, this::range);
         tidying = new Loop("index-exports", this::tidy, onFatal);
         tidying.start();
+    }
+
+    /** Whether a peer is fetching segments, or is about to. A file that is compressed under it makes its copy start again. */
+    public boolean isGivingSegments() {
+        return System.nanoTime() - givingUntilNanos < 0;
     }
 
     @Override
@@ -141,9 +149,15 @@ public final class FileService implements AutoCloseable {
         List<SegmentListing.Item> items = new ArrayList<>();
         for (FinishedSegment finished :
                 state.log().finishedSegments(tip.index(), consensus.durableIndex(), SegmentListing.MOST_ITEMS))
-            items.add(new SegmentListing.Item(
-                    finished, Files.size(finished.segment().file(logFolder))));
+            items.add(itemOf(finished));
+        if (items.size() >= SegmentCopy.LEAST_SEGMENTS) givingUntilNanos = System.nanoTime() + GIVING_NANOS;
         return items.isEmpty() ? new byte[0] : new SegmentListing(items).encode();
+    }
+
+    private SegmentListing.Item itemOf(FinishedSegment finished) throws IOException {
+        try (var file = SegmentFile.open(finished.segment().file(logFolder))) {
+            return new SegmentListing.Item(finished, file.storedBytes(), file.size());
+        }
     }
 
     private byte[] outlineDigest(byte[] request) {
@@ -177,6 +191,7 @@ public final class FileService implements AutoCloseable {
         var in = new Decoder(request);
         String folder = in.text();
         boolean isSegment = folder.equals(SegmentListing.FOLDER);
+        if (isSegment) givingUntilNanos = System.nanoTime() + GIVING_NANOS;
         Path file = (isSegment ? logFolder : exports.use(folder)).resolve(ListedFile.requireName(in.text()));
         long offset = in.number();
         long length = in.number();

@@ -8,6 +8,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class SegmentCopy {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     /** Fewer are fetched as entries in about the time that it takes to put files in place. */
-    private static final int LEAST_SEGMENTS = 8;
+    static final int LEAST_SEGMENTS = 8;
 
     private static final long LEAST_BYTES = 1 << 20;
     /** A segment's offsets are on the heap while it is read, and a small node's heap is sized for small segments. */
@@ -89,8 +90,8 @@ final class SegmentCopy {
 
     private boolean isWorthCopying(SegmentListing listing) {
         long own = config.size().log().segmentBytes();
-        return listing.bytes() >= Math.max(LEAST_BYTES, LEAST_SEGMENTS * own)
-                && listing.items().stream().allMatch(item -> item.bytes() <= MOST_TIMES_OWN_SEGMENT * own);
+        return listing.plainBytes() >= Math.max(LEAST_BYTES, LEAST_SEGMENTS * own)
+                && listing.items().stream().allMatch(item -> item.plainBytes() <= MOST_TIMES_OWN_SEGMENT * own);
     }
 
     private VerifiedSegments copy(CopySource source, SegmentListing listing, OtherVoters voters) throws IOException {
@@ -155,6 +156,9 @@ final class SegmentCopy {
                 if (entry.kind() != LogEntry.Kind.BATCH) controlEntries.add(entry);
             });
             if (!intact) throw reject(item, source, "is damaged");
+            try (var file = SegmentFile.open(item.segment().segment().file(attempt.staging()))) {
+                if (file.isCompressed()) format.accumulateAndGet(EntryFormat.COMPRESSED_SEGMENTS, Math::max);
+            }
             return switch (attempt.await(voters.judge(outline.build()))) {
                 case CONFIRMED -> controlEntries;
                 case CONTRADICTED ->

@@ -18,7 +18,15 @@ record SegmentListing(List<Item> items) {
     /** A copy that has to be given up loses no more than this many. */
     static final int MOST_ITEMS = 512;
 
-    record Item(FinishedSegment segment, long bytes) {
+    /** In place of a length, before the two lengths of a compressed file. Only clusters whose nodes all know it have those. */
+    private static final long COMPRESSED = -1;
+
+    /** A file is copied as it is stored, so a compressed one stays compressed. */
+    record Item(FinishedSegment segment, long bytes, long plainBytes) {
+        Item(FinishedSegment segment, long bytes) {
+            this(segment, bytes, bytes);
+        }
+
         /** Two voters' copies of a segment differ in a few bytes that mean nothing, and either will do. */
         ListedFile file() {
             return new ListedFile(segment.segment().file(Path.of("")).toString(), bytes, ListedFile.ANY_END);
@@ -33,13 +41,17 @@ record SegmentListing(List<Item> items) {
         return items.size() < MOST_ITEMS;
     }
 
-    long bytes() {
-        return items.stream().mapToLong(Item::bytes).sum();
+    long plainBytes() {
+        return items.stream().mapToLong(Item::plainBytes).sum();
     }
 
     byte[] encode() {
         Encoder out = new Encoder().bytes(encode(items.getFirst().segment().before()));
-        items.forEach(item -> out.bytes(encode(item.segment().last())).number(item.bytes()));
+        for (Item item : items) {
+            out.bytes(encode(item.segment().last()));
+            if (item.plainBytes() != item.bytes()) out.number(COMPRESSED).number(item.plainBytes());
+            out.number(item.bytes());
+        }
         return out.toBytes();
     }
 
@@ -50,7 +62,10 @@ record SegmentListing(List<Item> items) {
         do {
             Fingerprint last = decodeFingerprint(in.bytes());
             if (last.index() <= before.index()) throw new MalformedException("a segment holds no entry");
-            items.add(new Item(new FinishedSegment(before, last), in.number()));
+            long first = in.number();
+            long plainBytes = first == COMPRESSED ? in.number() : first;
+            items.add(
+                    new Item(new FinishedSegment(before, last), first == COMPRESSED ? in.number() : first, plainBytes));
             before = last;
         } while (in.hasMore());
         return new SegmentListing(items);

@@ -14,6 +14,7 @@ import io.kestrel.model.Verification;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.ReadThrottle;
 import io.kestrel.node.work.Unavailable;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;

@@ -10,6 +10,7 @@ import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.node.heal.ScrubBookmark.Place;
 import io.kestrel.node.state.Indexer;
+import io.kestrel.node.work.ReadThrottle;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,12 +7,15 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.compress.ByteSource;
+import io.kestrel.log.compress.CompressedFileWriter;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +29,7 @@ import java.util.stream.Stream;
 
 /**
  * An old segment replaced by one of a history that forked where it begins. That one has good checksums and the same name,
- * size and layout, and every event in it has other data. It is written by the log's own code.
+ * size and layout, and every event in it has other data. It is written by the log's own code, and compressed if the real one is.
  *
  * @param genuine one batch of the real segment, which must come back
  */
@@ -50,10 +53,14 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
             for (Path file : List.of(before, sidecarOf(before), target)) {
                 if (Files.exists(file)) Files.copy(file, workshop.resolve(file.getFileName()));
             }
+            boolean compressed =
+                    SegmentImage.of(workshop.resolve(target.getFileName())).isCompressed();
             List<Batch> replaced = forge(
                     workshop,
                     Long.parseLong(nameOf(target).substring(0, nameOf(target).indexOf('-'))));
             if (replaced.isEmpty()) return Optional.empty();
+
+            if (compressed) compress(workshop.resolve(target.getFileName()));
 
             var forgery = new Forgery(
                     target, dice.percent(50), text(dice.oneOf(replaced).bytes()));
@@ -72,7 +79,7 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
 
     public boolean isHealed() {
         try {
-            return text(Files.readAllBytes(file)).contains(genuine);
+            return SegmentImage.of(file).text().contains(genuine);
         } catch (IOException beingReplaced) {
             return false;
         }
@@ -140,6 +147,13 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
         byte[] data = event.data().sharedArray().clone();
         if (data.length > 0) data[data.length - 1] ^= 1;
         return event.withData(Data.wrap(data));
+    }
+
+    private static void compress(Path segment) throws IOException {
+        byte[] plain = Files.readAllBytes(segment);
+        try (var out = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+            CompressedFileWriter.write(ByteSource.of(plain), plain.length, out);
+        }
     }
 
     /** A node that has the file open sees it at once if it is overwritten, and only later if it is renamed over. */

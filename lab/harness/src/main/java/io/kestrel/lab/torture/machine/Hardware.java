@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Hardware implements DiskHealth, InstantSource {
     static final String FOLDER_PROPERTY = "kestrel.torture.machine";
     static final String LIGHT_LOAD_PROPERTY = "kestrel.torture.light";
+    static final String COMPRESSES_PROPERTY = "kestrel.torture.compresses";
     static final String UNDO_FOLDER = "unsynced";
     private static final long POLL_NANOS = 10_000_000;
     private static final long USUAL_SYNC_NANOS = 1_000_000;
@@ -54,6 +55,11 @@ public final class Hardware implements DiskHealth, InstantSource {
                         .withIndex(IndexOptions.TINY.withMemoryBytes(2 << 20))
                         .withRecentBytes(64 << 10)
                 : usual.withLog(usual.log().withSegmentBytes(16 << 20));
+        size = size.withLog(size.log()
+                .withCompression(
+                        Boolean.getBoolean(COMPRESSES_PROPERTY)
+                                ? new LogOptions.Compression(true, Duration.ZERO, Long.MAX_VALUE)
+                                : LogOptions.Compression.NEVER));
         ConsensusOptions given = config.consensus();
         var mounted = new ConsensusOptions(
                 mount(given.directory()),

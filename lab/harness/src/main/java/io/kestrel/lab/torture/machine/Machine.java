@@ -11,6 +11,7 @@ import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
+import io.kestrel.log.segment.SegmentRewrite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -21,10 +22,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** A node with its disk and clock. It records when the node ran. Each action does nothing if it has been done already. */
 public final class Machine {
     private static final long RUNNING = -1;
+    private static final String COMPRESSES = "-D" + Hardware.COMPRESSES_PROPERTY + "=true";
     /** The index's files are written past the faulty disk, so their latest writes count as unsynced, whether or not they were. */
     private static final Duration UNSYNCED_INDEX_WRITES = Duration.ofMillis(300);
 
@@ -53,6 +56,22 @@ public final class Machine {
         return spec.plusJvmFlags(
                 "-D" + Hardware.FOLDER_PROPERTY + "=" + folderOf(spec),
                 "-D" + Hardware.LIGHT_LOAD_PROPERTY + "=" + lightLoad);
+    }
+
+    /** Every other node compresses its old segments at once and under any load, so that faults meet both forms. */
+    public static NodeSpec compressingIfOdd(NodeSpec spec) {
+        return spec.number() % 2 == 1 ? spec.plusJvmFlags(COMPRESSES) : spec;
+    }
+
+    public boolean compresses() {
+        return node.spec().jvmFlags().contains(COMPRESSES);
+    }
+
+    /** Whether a compressed segment has been begun, and not yet put in place. */
+    public boolean isCompressing() {
+        return Stream.ofNullable(node.dataDir().resolve("log").toFile().listFiles())
+                .flatMap(Stream::of)
+                .anyMatch(file -> SegmentRewrite.isCompressedDraft(file.toPath()));
     }
 
     public LocalNode node() {

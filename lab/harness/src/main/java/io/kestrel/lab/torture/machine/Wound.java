@@ -1,37 +1,55 @@
 package io.kestrel.lab.torture.machine;
 
 import io.kestrel.lab.torture.load.Dice;
-import io.kestrel.lab.torture.load.Vocabulary;
+import io.kestrel.lab.torture.load.Patience;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentFile;
+import io.kestrel.log.segment.SegmentRewrite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Damage done to a data folder behind the node's back. It knows no file format, only which folder is which.
+ * Damage done to a data folder behind the node's back. It knows which folder is which, and how to find an event in a segment.
  *
  * @param before the byte that was at {@code offset}
  * @param after the byte that is there now, or -1 if there is none
+ * @param compressed the file as it was, if it was a compressed segment. No single byte of that comes back.
  */
-public record Wound(Path file, int offset, Harm harm, Cure cure, int before, int after) {
+public record Wound(
+        Path file,
+        int offset,
+        Harm harm,
+        Cure cure,
+        int before,
+        int after,
+        @Nullable SegmentImage compressed) {
     /** The newest segments are still being written, and may hold bytes that are no part of the log. */
     static final int WARM_SEGMENTS = 3;
 
     private static final int PAGE_BYTES = 4_096;
+
+    private static final Duration TIME_TO_COMPRESS = Duration.ofSeconds(10);
+
+    private interface Aim {
+        /** -1 if there is nothing to hit. */
+        int offsetIn(byte[] file) throws IOException;
+    }
 
     public enum Harm {
         FLIPPED,
@@ -80,11 +98,12 @@ public record Wound(Path file, int offset, Harm harm, Cure cure, int before, int
         int each = (segments.size() - WARM_SEGMENTS) / shares;
         if (each < 1) return Optional.empty();
         Harm harm = dice.percent(50) ? Harm.FLIPPED : dice.oneOf(List.of(Harm.values()));
-        return inflict(segments.get(share * each + dice.below(each)), harm, Cure.RESTORE, dice, bytes -> {
-            String text = new String(bytes, StandardCharsets.ISO_8859_1);
-            int mark = text.indexOf(Vocabulary.DATA_MARK, dice.below(text.length()));
-            return mark >= 0 ? mark : text.indexOf(Vocabulary.DATA_MARK);
-        });
+        Path file = segments.get(share * each + dice.below(each));
+        Aim atAnEvent = bytes -> new SegmentImage(bytes).anyByteOfAnEvent(dice);
+        Optional<Wound> wound = inflict(file, harm, Cure.RESTORE, dice, atAnEvent);
+        return wound.filter(Wound::wasOvertaken).isPresent()
+                ? inflict(file, harm, Cure.RESTORE, dice, atAnEvent)
+                : wound;
     }
 
     /** Among the data of one of the index's tables, which comes first in the file. */
@@ -99,14 +118,37 @@ public record Wound(Path file, int offset, Harm harm, Cure cure, int before, int
     }
 
     public boolean isHealed() {
+        if (compressed != null) {
+            try {
+                return SegmentImage.of(file).restores(compressed);
+            } catch (IOException beingReplaced) {
+                return false;
+            }
+        }
         int now = byteAt(file, offset);
         return cure == Cure.RESTORE ? now == before : now != after;
     }
 
     @Override
     public String toString() {
-        return "%s at byte %d of %s"
-                .formatted(harm, offset, file.subpath(file.getNameCount() - 3, file.getNameCount()));
+        return "%s at byte %d of %s%s"
+                .formatted(
+                        harm,
+                        offset,
+                        compressed == null ? "" : "the compressed ",
+                        file.subpath(file.getNameCount() - 3, file.getNameCount()));
+    }
+
+    /** A compression that had read the file before the damage replaces it with a sound one, and nobody is the wiser. */
+    private boolean wasOvertaken() {
+        if (compressed != null) return false;
+        Path draft = SegmentRewrite.toCompress(file).draft();
+        Patience.within(TIME_TO_COMPRESS, () -> !Files.exists(draft));
+        try (var now = SegmentFile.open(file)) {
+            return now.isCompressed();
+        } catch (IOException deleted) {
+            return false;
+        }
     }
 
     /** Headers and trailers are small, and would hardly ever be hit by chance alone. */
@@ -118,12 +160,13 @@ public record Wound(Path file, int offset, Harm harm, Cure cure, int before, int
         return dice.percent(60) ? dice.below(used) : dice.percent(50) ? fromEdge : used - 1 - fromEdge;
     }
 
-    private static Optional<Wound> inflict(Path file, Harm harm, Cure cure, Dice dice, ToIntFunction<byte[]> where) {
+    private static Optional<Wound> inflict(Path file, Harm harm, Cure cure, Dice dice, Aim where) {
         try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             var bytes = ByteBuffer.allocate((int) channel.size());
             channel.read(bytes, 0);
-            int offset = where.applyAsInt(bytes.array());
+            int offset = where.offsetIn(bytes.array());
             if (offset < 0) return Optional.empty();
+            SegmentImage image = isSegment(file) ? new SegmentImage(bytes.array()) : null;
             int before = Byte.toUnsignedInt(bytes.get(offset));
             int after = switch (harm) {
                 case FLIPPED -> before ^ (1 << dice.below(Byte.SIZE));
@@ -136,16 +179,22 @@ public record Wound(Path file, int offset, Harm harm, Cure cure, int before, int
                 case CUT_OFF -> channel.truncate(offset);
                 case DELETED -> Files.delete(file);
             }
-            return Optional.of(new Wound(file, offset, harm, cure, before, after));
+            return Optional.of(new Wound(
+                    file, offset, harm, cure, before, after, image != null && image.isCompressed() ? image : null));
         } catch (IOException removedMeanwhile) {
             return Optional.empty();
         }
     }
 
+    private static boolean isSegment(Path file) {
+        return Segment.named(file).isPresent();
+    }
+
+    /** In the plain form, since a segment may have been compressed since. Any other file is read as it is. */
     private static int byteAt(Path file, int offset) {
-        try (var channel = FileChannel.open(file)) {
-            var found = ByteBuffer.allocate(1);
-            return channel.read(found, offset) < 1 ? -1 : Byte.toUnsignedInt(found.get(0));
+        try (var open = SegmentFile.open(file)) {
+            byte[] found = new byte[1];
+            return open.read(offset, found, 0) < 1 ? -1 : Byte.toUnsignedInt(found[0]);
         } catch (IOException noSuchFile) {
             return -1;
         }

@@ -1,4 +1,4 @@
-package io.kestrel.node.heal;
+package io.kestrel.node.work;
 
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -7,8 +7,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/** Paces one thread's reading, and ends it when the node stops. */
-final class ReadThrottle implements LongConsumer {
+/** Paces one thread's reading, and ends it when it is no longer wanted. */
+public final class ReadThrottle implements LongConsumer {
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -20,13 +20,13 @@ final class ReadThrottle implements LongConsumer {
     private long bytes;
 
     /** @param restFactor it also rests this many times as long as it took, so it yields when the cores or the disk are short */
-    ReadThrottle(LongSupplier bytesPerSecond, int restFactor, BooleanSupplier stopping) {
+    public ReadThrottle(LongSupplier bytesPerSecond, int restFactor, BooleanSupplier stopping) {
         this.restFactor = restFactor;
         this.bytesPerSecond = bytesPerSecond;
         this.stopping = stopping;
     }
 
-    /** @throws CancellationException if the node is stopping */
+    /** @throws CancellationException once {@code stopping} says so */
     @Override
     public void accept(long bytesRead) {
         bytes += bytesRead;
@@ -40,10 +40,10 @@ final class ReadThrottle implements LongConsumer {
             if (ahead < SHORTEST_NAP_NANOS) return;
             LockSupport.parkNanos(Math.min(ahead, LONGEST_NAP_NANOS));
         }
-        throw new CancellationException("the node is stopping");
+        throw new CancellationException("the reading is no longer wanted");
     }
 
-    long bytes() {
+    public long bytes() {
         return bytes;
     }
 }

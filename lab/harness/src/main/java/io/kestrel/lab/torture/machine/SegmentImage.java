@@ -1,0 +1,110 @@
+package io.kestrel.lab.torture.machine;
+
+import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.load.Vocabulary;
+import io.kestrel.log.compress.ByteSource;
+import io.kestrel.log.compress.CompressedFile;
+import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.log.segment.LogRecord;
+import io.kestrel.log.segment.RecordHeader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A segment's file as it was at one moment, in either form. It lets damage find an event inside a compressed one. */
+public final class SegmentImage {
+    private final byte[] stored;
+    private final @Nullable CompressedFile compressed;
+
+    /** The plain form, with zeros for damaged blocks. */
+    private final byte[] content;
+
+    SegmentImage(byte[] stored) throws IOException {
+        this.stored = stored;
+        compressed = headerOf(stored);
+        content = compressed == null ? stored : decompress(compressed, stored);
+    }
+
+    static SegmentImage of(Path file) throws IOException {
+        return new SegmentImage(Files.readAllBytes(file));
+    }
+
+    boolean isCompressed() {
+        return compressed != null;
+    }
+
+    String text() {
+        return new String(content, StandardCharsets.ISO_8859_1);
+    }
+
+    /** A byte of the stored file without which an event's data cannot be read, or -1 if there is no event. */
+    int anyByteOfAnEvent(Dice dice) throws IOException {
+        String text = text();
+        int mark = text.indexOf(Vocabulary.DATA_MARK, dice.below(text.length()));
+        if (mark < 0) mark = text.indexOf(Vocabulary.DATA_MARK);
+        if (mark < 0 || compressed == null) return mark;
+        // The last thing that a read of one byte fetches is its block.
+        int[] block = new int[2];
+        compressed
+                .contentIn((offset, length) -> {
+                    block[0] = (int) offset;
+                    block[1] = length;
+                    return ByteSource.of(stored).read(offset, length);
+                })
+                .read(mark, 1);
+        return block[0] + dice.below(block[1]);
+    }
+
+    /**
+     * Whether this holds intact records as far as {@code earlier} went, with events where that had them. The bytes cannot be
+     * compared, because a repaired record says otherwise what had been synced before it.
+     */
+    boolean restores(SegmentImage earlier) {
+        for (int at = 0; at < earlier.content.length; ) {
+            if (at + RecordHeader.BYTES > content.length
+                    || !(RecordHeader.decode(content, at, at) instanceof RecordHeader header)) return false;
+            int end = at + (int) header.recordBytes();
+            if (end > content.length
+                    || LogRecord.verified(header, Arrays.copyOfRange(content, at + RecordHeader.BYTES, end)) == null)
+                return false;
+            at = end;
+        }
+        String text = text();
+        return earlier.marks().stream().allMatch(mark -> text.startsWith(Vocabulary.DATA_MARK, mark));
+    }
+
+    private List<Integer> marks() {
+        String text = text();
+        List<Integer> marks = new ArrayList<>();
+        for (int at = text.indexOf(Vocabulary.DATA_MARK); at >= 0; at = text.indexOf(Vocabulary.DATA_MARK, at + 1))
+            marks.add(at);
+        return marks;
+    }
+
+    private static @Nullable CompressedFile headerOf(byte[] stored) throws IOException {
+        try {
+            return CompressedFile.open(ByteSource.of(stored));
+        } catch (DamagedBlockException plain) {
+            return null;
+        }
+    }
+
+    private static byte[] decompress(CompressedFile file, byte[] stored) throws IOException {
+        byte[] content = new byte[(int) file.contentBytes()];
+        ByteSource blocks = file.contentIn(ByteSource.of(stored));
+        for (int at = 0; at < content.length; at += file.blockBytes()) {
+            try {
+                byte[] block = blocks.read(at, file.blockBytes());
+                System.arraycopy(block, 0, content, at, block.length);
+            } catch (DamagedBlockException e) {
+                // It stays zero.
+            }
+        }
+        return content;
+    }
+}

@@ -1,0 +1,2 @@
+/** Keeps the log small, and says when the disk will be full. */
+package io.kestrel.node.disk;
