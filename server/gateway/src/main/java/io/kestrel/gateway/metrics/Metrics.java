@@ -27,6 +27,8 @@ import java.util.function.Supplier;
  * the first scrape: a node that nobody scrapes does not even load these classes.
  */
 public final class Metrics {
+    private static final long YEAR_SECONDS = 365L * 24 * 3600;
+
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -116,10 +118,10 @@ public final class Metrics {
         gauge("disk_size_bytes", "The size of the data folder's volume", () -> disk.totalBytes());
         gauge(
                 "disk_full_in_seconds",
-                "Until the disk is full, at the rate of the last hour; infinite if it is not filling",
+                "Until the disk is full, at the rate of the last hour; a year if it is more, or not filling",
                 () -> figures.find("diskSpace.fullInSeconds") instanceof Number seconds
-                        ? seconds
-                        : (Number) Double.POSITIVE_INFINITY);
+                        ? Math.min(seconds.longValue(), YEAR_SECONDS)
+                        : YEAR_SECONDS);
         counter("compressed_segments", "Segments that this node has compressed", detail("compression.segments"));
         counter("compression_saved_bytes", "Disk space that this has freed", detail("compression.savedBytes"));
         gauge(
