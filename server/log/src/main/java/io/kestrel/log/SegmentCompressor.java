@@ -1,6 +1,5 @@
 package io.kestrel.log;
 
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.compress.CompressedFileWriter;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PageCache;
@@ -98,9 +97,12 @@ public final class SegmentCompressor {
         // It stays open to the end, so that the old file's blocks are freed outside of any lock.
         try (var old = SegmentFile.open(file)) {
             if (old.isCompressed()) return new Outcome.CompressedAlready();
+            var ends = new FinishedSegment(
+                    reader.fingerprint(segment.firstIndex() - 1, LogReader.Proof.REQUIRED),
+                    reader.fingerprint(catalog.lastIndexOf(span), LogReader.Proof.REQUIRED));
             try (var rewrite = SegmentRewrite.toCompress(file)) {
                 long storedBytes = write(file, rewrite.draft(), onBytesRead);
-                if (holdsTheSegment(rewrite.draft(), span, onBytesRead)) {
+                if (holdsTheSegment(rewrite.draft(), ends, onBytesRead)) {
                     return replace(span, rewrite, truncations)
                             ? new Outcome.Compressed(old.storedBytes(), storedBytes)
                             : new Outcome.Declined();
@@ -112,7 +114,10 @@ public final class SegmentCompressor {
             return new Outcome.Declined();
         }
         // Most likely the plain file is damaged, or its offset index. A scrub reports the one and mends the other.
-        if (catalog.truncations() == truncations) repair.scrub(segment.firstIndex(), onBytesRead);
+        if (catalog.truncations() == truncations) {
+            LOG.warn("{} could not be compressed so that it matched the log, and stays as it is", file);
+            repair.scrub(segment.firstIndex(), onBytesRead);
+        }
         return new Outcome.Declined();
     }
 
@@ -135,16 +140,12 @@ public final class SegmentCompressor {
      * The hash chain vouches for the events, from the log's head before the segment to its head after it. The offset index
      * vouches for the terms and the other entries, and for the offsets by which reads will find them all.
      */
-    private boolean holdsTheSegment(Path draft, SegmentCatalog.Span span, LongConsumer onBytesRead) throws IOException {
-        Segment segment = span.segment();
-        long lastIndex = catalog.lastIndexOf(span);
-        ChainHead before = reader.fingerprint(segment.firstIndex() - 1, LogReader.Proof.REQUIRED)
-                .chain();
-        ChainHead end = reader.fingerprint(lastIndex, LogReader.Proof.REQUIRED).chain();
-        SegmentScan scan = SegmentScan.ofDraft(draft, segment, before, lastIndex, onBytesRead);
+    private boolean holdsTheSegment(Path draft, FinishedSegment ends, LongConsumer onBytesRead) throws IOException {
+        SegmentScan scan = SegmentScan.ofDraft(
+                draft, ends.segment(), ends.before().chain(), ends.last().index(), onBytesRead);
         return scan.holes().isEmpty()
                 && scan.brokenAtIndex() == 0
-                && end.equals(scan.chainAtEnd())
+                && ends.last().chain().equals(scan.chainAtEnd())
                 && scan.matchesOffsetIndex(catalog.directory);
     }
 

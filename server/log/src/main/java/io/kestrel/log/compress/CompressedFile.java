@@ -2,6 +2,7 @@ package io.kestrel.log.compress;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -58,6 +59,18 @@ public record CompressedFile(int blockBytes, int contentChecksum, long contentBy
         if (file.blockBytes < 1 || file.blockBytes > MAX_BLOCK_BYTES || file.contentBytes < 0)
             throw new DamagedBlockException("the header");
         return file;
+    }
+
+    /**
+     * zstd is unpacked into the temporary folder when it is first used, and if that fails its classes are useless for good.
+     * This does it ahead of time, and may be repeated.
+     */
+    public static void loadLibrary() throws IOException {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new IOException("cannot unpack zstd; point -Djava.io.tmpdir at a folder with room", e);
+        }
     }
 
     /** Where the table ends. */

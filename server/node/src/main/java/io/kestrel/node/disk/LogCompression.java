@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.log.SegmentCompressor.Outcome;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.segment.LogOptions;
@@ -79,6 +80,8 @@ final class LogCompression {
     /** Returns how many nanoseconds to rest. */
     long turn() {
         try {
+            // From the first turn on, since a disk that has filled up may have no room for it.
+            CompressedFile.loadLibrary();
             if (mayWork() && folderShutsOutOlderReleases()) pass();
         } catch (CancellationException notNow) {
             LOG.debug("Compression will go on later");
@@ -139,7 +142,7 @@ final class LogCompression {
         if (failure instanceof SyncFailedException || failure instanceof DyingDiskException)
             throw new UncheckedIOException("cannot compress the log in " + config.folder(), failure);
         if (Disk.isFull(failure)) return SHORTEST_REST.toNanos();
-        LOG.warn("A segment could not be compressed, and stays as it is: {}", failure.toString());
+        LOG.warn("The log cannot be compressed for now: {}", failure.toString());
         return LONGEST_REST.toNanos();
     }
 }
