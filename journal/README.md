@@ -59,7 +59,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [index-compaction](index-compaction.md): why the index compacts in tiers
 - [thirty-billion](thirty-billion.md): random keys, open files, filters and scrubbing on a log that long
 - [long-log](long-log.md): 100 million events with cold caches, and reading it all
-- [compression](compression.md): why that is left to the file system
+- [compression](compression.md): old segments are replaced by one rename, and made plain again for any write
 - [healing](healing.md): repair in place, entry by entry
 - [importing](importing.md): an import writes the log and the index once, and keeps no bookmark
 - [backup](backup.md): a backup is the committed batches, byte for byte

@@ -1,4 +1,4 @@
-# Kestrel does not compress its segments; a file system can
+# Compressing old segments
 
 ## The problem
 
@@ -18,7 +18,7 @@ At 30 billion events the log takes 12 TB on every voter, and most of it is text 
 The data flatters it: the seats of one order carry the same bytes. A first try gave 5.1 in place of 3.6, because releases
 also repeated their holds' data. Still, it pays: 12 TB would be 3 to 5. The question is who should do it.
 
-## Options
+## The first options
 
 24 sealed segments, 3.2 GB, on a machine of 8 cores. Btrfs lay in a file on the ext4 disk, which accounts for part of its
 slower reads. Three rounds of 1,500 reads through `SegmentLog`, each with an empty page cache.
@@ -41,11 +41,51 @@ That took 18 s of processor time, which at the peak's 80 MB/s would be 0.45 of a
 | Repair | Cannot overwrite in place: each repair unpacks the segment first, and needs the room for that | As now |
 | Risk | Every replica deletes the synced bytes of every sale, and trusts the same new code for the copy | A swap that many others rely on |
 
-## The choice
+## The first choice, since reversed
 
 Building it would win some 60 µs on a cold read, and the choice of file system. It would cost a second format for the one
 thing that cannot be replaced, with its own crash-safe swap, repair and fault runs. The disk is won either way. So the link is
 compressed, where a mistake is caught by a checksum and sent again, and the segments are not.
-[Capacity](../docs/capacity.md#a-smaller-disk) says how to have the file system do it.
 
 Not measured: appends on Btrfs, whose syncs are reputed to be slower, the fault runs on it, and ZFS.
+
+## Why it was reversed
+
+A disk of 20 TB fills in 21 hours of the peak, few operators choose their file system for one program, and the archive needed a compressed form
+that can be read in ranges anyway. With that form built, what remained was the swap, the repair and their tests.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| The file's name | The same. The first bytes tell the forms apart, and one rename swaps them. | Another suffix: a crash leaves both files or, with careless syncs, neither, and every listing, copy and check must pick. The price is one more small read when a file is opened. |
+| Offsets | Those of the plain form, so the `.offsets` file and every check stay as they are | Offsets of blocks: a second offset index, for 2% of the size |
+| Repair and truncation | Make the file plain, with zeros for damaged blocks, and go on as before. The redo record does it before each write, so no caller can forget. | Patching blocks: a new block has another length, so the file is rewritten anyway, by a second repair path |
+| Proof before the swap | Read the synced draft past the page cache, and follow the hash chain from the log's head before it to its head after it | Comparing bytes with the old file: that would also pass a damaged or foreign one, and seal it under new checksums |
+| Copying | The stored bytes | The plain bytes: a new node would need 12 TB to join voters that use 3.3 |
+| Older releases | A new entry format, although no entry changes | A mark of its own in the folder: a node would close the way back by itself, during a trial that `--max-entry-format` is meant to keep open |
+| Age | The file's time of change | The events' timestamps: imported, copied and just repaired segments would all count as old at once |
+
+## Measurements
+
+One voter took `bench onsale --scale 0.2 --seconds 80 --warm-up 10`, with `--segment-mib 128 --compress-after-minutes 0`. It compressed nothing during the run. It began half a
+minute after the run, and did seven segments in about 12 s. Its nine finished segments, with 3.1 million events, were then read through `SegmentLog` in both forms,
+on 4 cores of a machine with a load average of 36. Each row has three rounds.
+
+| | Plain | Compressed |
+|---|---|---|
+| Segments, MB | 1,208 | 322, or 3.75 times less |
+| With their offset indexes | 1,234 | 348, or 3.54 times less |
+| A random event from the page cache, median / p99 µs, of 50,000 | 2.4 to 3.4 / 4.4 to 5.3 | 16 to 19 / 40 to 42 |
+| With the page cache emptied, of 500 | 178 to 206 / 530 to 704 | 233 to 251 / 781 to 1,132 |
+| In order, MB/s | 989 to 1,179 | 742 to 809 |
+| A scrub with no pauses, MB/s of the plain form | 623 to 800 | 517 to 567 |
+
+With no pauses, compressing and checking ran at 179 MB/s, and took 4.6 s of a core for each GB. Making a segment plain again took 0.5 s.
+
+## Do the tests have teeth?
+
+| Left out on purpose | What failed |
+|---|---|
+| The sync of the compressed draft | `LogSimulationTest` and three of `CompressedSegmentTest` |
+| The check of the draft | Two of `CompressedSegmentTest`. The simulation did not notice, since a peer repairs whatever was damaged. |
+| The sync of the plain draft | Both |
+| Making the last segment plain at a start | `LogSimulationTest` |
