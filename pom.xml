@@ -23,6 +23,7 @@
     <module>server/node</module>
     <module>server/gateway</module>
     <module>clients/java</module>
+    <module>clients/java-shaded</module>
     <module>server/cli</module>
     <module>integrations/views</module>
     <module>examples/tickets</module>
@@ -31,6 +32,7 @@
     <module>lab/cli</module>
     <module>integrations/junit</module>
     <module>integrations/axon</module>
+    <module>integrations/spring</module>
   </modules>
 
   <properties>
@@ -101,6 +103,11 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-client-shaded</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -210,9 +217,11 @@
         <version>4.0.7</version>
       </dependency>
       <dependency>
-        <groupId>com.fasterxml.jackson.core</groupId>
-        <artifactId>jackson-databind</artifactId>
+        <groupId>com.fasterxml.jackson</groupId>
+        <artifactId>jackson-bom</artifactId>
         <version>2.23.0</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>
@@ -300,6 +309,52 @@
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.8.1</version>
         </plugin>
+        <!--
+          For a module that carries private copies of its libraries. It marks them optional, so that nobody inherits them,
+          and sets shade.phase before the tests, so that later modules are tested against the very jar that users get.
+        -->
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <configuration>
+            <createDependencyReducedPom>false</createDependencyReducedPom>
+            <transformers>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
+                <resource>META-INF/NOTICE</resource>
+              </transformer>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
+                <resource>META-INF/LICENSE</resource>
+              </transformer>
+            </transformers>
+            <filters>
+              <filter>
+                <artifact>*:*</artifact>
+                <!-- Other tools would find these by their names, and take them for the application's. -->
+                <excludes>
+                  <exclude>**/*.proto</exclude>
+                  <exclude>**/module-info.class</exclude>
+                  <exclude>META-INF/INDEX.LIST</exclude>
+                  <exclude>META-INF/MANIFEST.MF</exclude>
+                  <exclude>META-INF/io.netty.versions.properties</exclude>
+                  <exclude>META-INF/native-image/**</exclude>
+                  <exclude>META-INF/proguard/**</exclude>
+                  <exclude>META-INF/services/io.micrometer.context.*</exclude>
+                  <exclude>META-INF/services/reactor.*</exclude>
+                  <exclude>META-INF/versions/**</exclude>
+                </excludes>
+              </filter>
+            </filters>
+          </configuration>
+          <executions>
+            <execution>
+              <phase>${shade.phase}</phase>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
@@ -355,6 +410,19 @@
   </build>
 
   <profiles>
+    <!-- Their parent is Spring Boot's, which Maven fetches just to read them. The launcher's build skips tests, and so these. -->
+    <profile>
+      <id>spring-boot-tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <modules>
+        <module>lab/spring-boot3</module>
+        <module>lab/spring-boot4</module>
+      </modules>
+    </profile>
     <!-- Static analysis. It triples compile time, so only `./kestrel test` turns it on. -->
     <profile>
       <id>analyse</id>

@@ -12,14 +12,39 @@
   <artifactId>kestrel-junit</artifactId>
   <description>A real node inside a JUnit test.</description>
 
+  <properties>
+    <shade.phase>process-test-classes</shade.phase>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-gateway</artifactId>
+      <optional>true</optional>
+    </dependency>
+    <!-- The node has a log of its own, so that the application's settings do not make it talk. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-client</artifactId>
+      <artifactId>kestrel-client-shaded</artifactId>
+    </dependency>
+    <!-- The native code of these three finds its classes by name, so they cannot be shaded. -->
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -30,6 +55,121 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <phase>${shade.phase}</phase>
+            <configuration>
+              <!-- Otherwise the last build's jar would be shaded again. -->
+              <forceCreation>true</forceCreation>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <artifactSet>
+            <excludes>
+              <exclude>io.kestrel:kestrel-client-shaded</exclude>
+              <exclude>io.kestrel:kestrel-model</exclude>
+              <exclude>org.rocksdb:*</exclude>
+              <exclude>com.github.luben:*</exclude>
+              <exclude>at.yawk.lz4:*</exclude>
+              <exclude>net.java.dev.jna:*</exclude>
+              <exclude>io.netty:netty-tcnative-*</exclude>
+              <exclude>com.google.android:annotations</exclude>
+              <exclude>com.google.code.findbugs:jsr305</exclude>
+              <exclude>com.google.errorprone:*</exclude>
+              <exclude>com.google.j2objc:*</exclude>
+              <exclude>org.codehaus.mojo:animal-sniffer-annotations</exclude>
+            </excludes>
+          </artifactSet>
+          <relocations>
+            <relocation>
+              <pattern>io.kestrel</pattern>
+              <shadedPattern>io.kestrel.junit.shaded</shadedPattern>
+              <excludes>
+                <exclude>io.kestrel.client.**</exclude>
+                <exclude>io.kestrel.junit.**</exclude>
+                <exclude>io.kestrel.model.**</exclude>
+              </excludes>
+            </relocation>
+            <relocation>
+              <pattern>com.alipay</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.com.alipay</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.codahale</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.com.codahale</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.fasterxml</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.com.fasterxml</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.google</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.com.google</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.lmax</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.com.lmax</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.grpc</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.io.grpc</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.micrometer</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.io.micrometer</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.netty</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.io.netty</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.perfmark</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.io.perfmark</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.prometheus</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.io.prometheus</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>org.HdrHistogram</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.org.HdrHistogram</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>org.apache.commons</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.org.apache.commons</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>org.jctools</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.org.jctools</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>org.objectweb</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.org.objectweb</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>org.slf4j</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.org.slf4j</shadedPattern>
+            </relocation>
+            <!-- Netty looks for its native library under a name that begins with its new package. -->
+            <relocation>
+              <pattern>META-INF/native/libnetty</pattern>
+              <shadedPattern>META-INF/native/libio_kestrel_junit_shaded_netty</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>^simplelogger.properties$</pattern>
+              <shadedPattern>io/kestrel/junit/node-log.properties</shadedPattern>
+              <rawString>true</rawString>
+            </relocation>
+          </relocations>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>

@@ -19,9 +19,11 @@
   </properties>
 
   <dependencies>
+    <!-- The application brings its client, shaded or plain. -->
     <dependency>
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-client</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

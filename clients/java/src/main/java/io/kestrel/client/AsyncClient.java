@@ -95,7 +95,7 @@ public final class AsyncClient {
      */
     public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
         Subscription subscription = new Subscription(route, query, after, visitor);
-        CompletableFuture<Void> done = subscription.forEach(never -> {});
+        CompletableFuture<Void> done = subscription.forEach(never -> {}, Runnable::run);
         done.whenComplete((closed, failure) -> subscription.close());
         return done;
     }

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.decision.Decider;
 import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Task;
+import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
@@ -40,6 +41,8 @@ final class ClusterRoute extends Route {
     private long leaderSinceTick;
     private long appendAnsweredTick;
     private long findHeadAtTick;
+    private Position headFound = Position.END;
+    private long headSoughtAtTick;
 
     // What had been seen one and two reviews ago. A healthy read replica lags by less than that.
     private long seenLately;
@@ -255,7 +258,17 @@ final class ClusterRoute extends Route {
     void findHead() {
         if (loop.ticks() < findHeadAtTick) return;
         findHeadAtTick = loop.ticks() + Loop.ticksIn(FIND_HEAD_MILLIS);
-        read(Read.of(), false, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
+        long soughtAtTick = loop.ticks();
+        read(Read.of(), false, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS))
+                .thenAccept(fresh -> {
+                    headFound = fresh.head();
+                    headSoughtAtTick = soughtAtTick;
+                });
+    }
+
+    @Override
+    Position headFoundSince(long tick) {
+        return headSoughtAtTick > tick ? headFound : Position.END;
     }
 
     @Override

@@ -25,8 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param <T> a message in the model
  */
 final class Feed<T> {
+    private static final String NO_NODE = "no node can be reached";
     private static final int AHEAD_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 256;
+
+    /** Longer than a move to another node takes, so that an ordinary failover is not reported. */
+    private static final int WARN_AFTER_TICKS = Loop.ticksIn(3_000);
 
     /** What is being streamed, and how far it has come. */
     interface Source<T> {
@@ -48,6 +52,11 @@ final class Feed<T> {
         /** False if the last message shows that its node, though alive, is being left behind. */
         boolean keepsUp();
 
+        /** Why the stream must end although its node goes on, or null. Asked after each message. */
+        default @Nullable RuntimeException objection() {
+            return null;
+        }
+
         /** Whether the node ending the stream means that everything was delivered. */
         boolean isFinite();
     }
@@ -58,13 +67,17 @@ final class Feed<T> {
     private final @Nullable Duration giveUpAfter;
     private final List<T> arrived = new ArrayList<>();
     private long arrivedBytes;
-    private final Queue<CompletableFuture<Optional<T>>> takers = new ArrayDeque<>();
+    private final Queue<CompletableFuture<T>> takers = new ArrayDeque<>();
     private @Nullable Leg leg;
     private @Nullable RuntimeException failure;
     private boolean finished;
     private int failuresInARow;
     private long failingSinceNanos;
     private long resumeAtTick;
+    private long warnAtTick;
+
+    /** The last failure, until a node serves the stream again. */
+    private volatile @Nullable String problem;
 
     /** @param giveUpAfter how long to keep trying while no node serves it; null for ever */
     Feed(Route route, Source<T> source, int patienceTicks, @Nullable Duration giveUpAfter) {
@@ -77,18 +90,27 @@ final class Feed<T> {
 
     /** Empty once a finite stream is over. */
     CompletableFuture<Optional<T>> take() {
-        CompletableFuture<Optional<T>> taker = new CompletableFuture<>();
+        CompletableFuture<T> taker = new CompletableFuture<>();
         take(taker);
-        return taker;
+        return taker.thenApply(Optional::ofNullable);
     }
 
-    /** Completes {@code taker} on the loop, and never before this returns to a caller on the loop. */
-    void take(CompletableFuture<Optional<T>> taker) {
+    /**
+     * Completes {@code taker} on the loop, and never before this returns to a caller on the loop. It gets null once a finite
+     * stream is over. One that its owner completes first, by a timeout or by cancelling it, takes nothing.
+     */
+    void take(CompletableFuture<T> taker) {
         boolean accepted = route.loop.later(() -> {
+            while (!takers.isEmpty() && takers.element().isDone()) takers.remove();
             takers.add(taker);
             hand();
         });
-        if (!accepted) taker.completeExceptionally(new CancellationException(Route.CLOSED));
+        if (!accepted) fail(taker, new CancellationException(Route.CLOSED));
+    }
+
+    @Nullable
+    String problem() {
+        return problem;
     }
 
     void close() {
@@ -111,6 +133,8 @@ final class Feed<T> {
 
     void tick() {
         if (finished) return;
+        if (failuresInARow > 0 && !source.isFinite() && route.loop.ticks() >= warnAtTick)
+            route.warnOfStuckSubscription(String.valueOf(problem));
         if (leg == null) {
             if (route.loop.ticks() >= resumeAtTick) connect();
         } else if (arrivedBytes < AHEAD_BYTES
@@ -131,7 +155,9 @@ final class Feed<T> {
     private void connect() {
         Node node = route.nodeForFeed();
         if (node == null) {
-            pauseOrEnd(Failures.unavailable("no node can be reached"));
+            // Why the last one failed says more than this does.
+            if (problem == null) problem = NO_NODE;
+            pauseOrEnd(Failures.unavailable(NO_NODE));
             return;
         }
         Leg next = new Leg(node);
@@ -157,6 +183,12 @@ final class Feed<T> {
             end(new CompletionException(partlyHandedOver));
             return;
         }
+        RuntimeException objection = source.objection();
+        if (objection != null) {
+            arrived.clear();
+            end(objection);
+            return;
+        }
         if (decoded != null) {
             arrived.add(decoded);
             arrivedBytes +=
@@ -166,16 +198,17 @@ final class Feed<T> {
         if (source.keepsUp()) {
             from.quietTicks = 0;
             failuresInARow = 0;
+            if (problem != null) problem = null;
         }
         hand();
     }
 
     private void hand() {
         while (!takers.isEmpty() && (finished || !arrived.isEmpty())) {
-            CompletableFuture<Optional<T>> taker = takers.remove();
-            T next = arrived.isEmpty() ? null : takeArrived();
-            if (next == null && failure != null) taker.completeExceptionally(failure);
-            else taker.complete(Optional.ofNullable(next));
+            CompletableFuture<T> taker = takers.remove();
+            if (!arrived.isEmpty()) offerArrived(taker);
+            else if (failure != null) fail(taker, failure);
+            else taker.complete(null);
         }
         if (leg == null || leg.stream == null) return;
         if (arrivedBytes < AHEAD_BYTES) leg.stream.resume();
@@ -183,22 +216,30 @@ final class Feed<T> {
     }
 
     /** All at once, because a taker gets one turn of a busy loop while a node sends hundreds of messages a second. */
-    private T takeArrived() {
-        T all = arrived.size() == 1 ? arrived.get(0) : source.join(arrived);
+    private void offerArrived(CompletableFuture<T> taker) {
+        if (!taker.complete(arrived.size() == 1 ? arrived.get(0) : source.join(arrived))) return;
         arrived.clear();
         arrivedBytes = 0;
-        return all;
+    }
+
+    /** Wrapped as a dependent future's would be, so that a closed stream does not look as if its taker had been cancelled. */
+    private static void fail(CompletableFuture<?> taker, RuntimeException why) {
+        taker.completeExceptionally(why instanceof CompletionException ? why : new CompletionException(why));
     }
 
     private void lose(Node node, RuntimeException why) {
         dropLeg();
         node.shun(Node.SHUN_TICKS);
+        problem = why.getMessage();
         pauseOrEnd(why);
     }
 
     private void pauseOrEnd(RuntimeException why) {
         long nowNanos = System.nanoTime();
-        if (failuresInARow++ == 0) failingSinceNanos = nowNanos;
+        if (failuresInARow++ == 0) {
+            failingSinceNanos = nowNanos;
+            warnAtTick = route.loop.ticks() + WARN_AFTER_TICKS;
+        }
         boolean outOfTime = giveUpAfter != null && nowNanos - failingSinceNanos > giveUpAfter.toNanos();
         if (why instanceof InvalidRequestException || outOfTime || !route.triesAgain()) {
             end(why);

@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Where a client's calls go, and what happens when an attempt fails. This half is common to a whole cluster and a single
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Route {
     static final String CLOSED = "the client is closed";
 
+    private static final Logger LOG = LoggerFactory.getLogger(KestrelClient.class);
+    private static final int WARN_EVERY_TICKS = Loop.ticksIn(30_000);
     private static final Refused CLOSING = new Refused(CLOSED, Duration.ZERO);
 
     final Loop loop;
@@ -50,6 +54,7 @@ abstract class Route {
 
     private final AtomicBoolean inboxIsDue = new AtomicBoolean();
     private boolean closed;
+    private long warnAtTick;
 
     Route(Loop loop, Credentials credentials, int mostCalls) {
         this.loop = loop;
@@ -103,6 +108,18 @@ abstract class Route {
 
     /** A subscription stands still. Only a fresh head can tell a quiet log from a node that is cut off. */
     void findHead() {}
+
+    /** What {@link #findHead} last found, if it began to look after this tick, and otherwise {@code Position.END}. */
+    Position headFoundSince(long tick) {
+        return Position.END;
+    }
+
+    /** One line for all of a client's subscriptions, which may be thousands. */
+    final void warnOfStuckSubscription(String why) {
+        if (loop.ticks() < warnAtTick) return;
+        warnAtTick = loop.ticks() + WARN_EVERY_TICKS;
+        LOG.warn("No node is serving a subscription, which keeps trying. The last failure: {}", why);
+    }
 
     long lastSeen() {
         return 0;

@@ -1,33 +1,48 @@
 package io.kestrel.client;
 
 import io.kestrel.client.transport.Stream;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Delivery;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.EventReader;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * History and then live events, in order, with no gap and no duplicate. Nothing is fetched much before it is asked for.
- * Once it is closed, by itself or with its client, waiting for more throws a {@link CancellationException}.
+ * Once it is closed, by itself or with its client, waiting for more throws a {@link CancellationException}. If it was to
+ * begin beyond the end of the log, that throws an {@link InvalidRequestException} instead, within a second or two.
  */
 public final class Subscription implements AutoCloseable {
     /** Nodes report progress twice a second. */
     private static final int PATIENCE_TICKS = Loop.ticksIn(1_200);
 
     private static final int SINGLE_NODE_PATIENCE_TICKS = Loop.ticksIn(30_000);
+
+    /** It has a thread for each consumer that is busy at the moment. */
+    private static final Executor CONSUMERS =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("kestrel-subscriber", true));
 
     private final Feed<Delivery> feed;
 
@@ -50,25 +65,56 @@ public final class Subscription implements AutoCloseable {
         return Loop.await(nextAsync());
     }
 
+    /**
+     * As {@link #next()}, for a limited time. A node that serves the subscription reports its progress twice a second.
+     *
+     * @throws UnavailableException with the reason, if nothing came. The subscription carries on, and has lost nothing.
+     */
+    public Delivery next(Duration timeout) {
+        try {
+            return Loop.await(nextAsync().orTimeout(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof TimeoutException)) throw e;
+            throw Failures.unavailable("nothing was delivered within " + timeout.toMillis() + " ms"
+                    + problem().map(why -> ": " + why).orElse(""));
+        }
+    }
+
+    /** If the future is cancelled or times out, the next call gets its delivery. */
     public CompletableFuture<Delivery> nextAsync() {
-        return feed.take().thenApply(Optional::orElseThrow);
+        CompletableFuture<Delivery> next = new CompletableFuture<>();
+        feed.take(next);
+        return next;
+    }
+
+    /** Why no node is serving it at the moment, if that is so. */
+    public Optional<String> problem() {
+        return Optional.ofNullable(feed.problem());
     }
 
     /**
-     * Hands every delivery to {@code consumer} on the client's event loop, so it must not block. The future completes
+     * Hands every delivery to {@code consumer}, one at a time, on a daemon thread that it may block. The future completes
      * when the subscription is closed, and fails if the subscription or the consumer does.
      */
     public CompletableFuture<Void> forEach(Consumer<Delivery> consumer) {
+        return forEach(consumer, CONSUMERS);
+    }
+
+    /**
+     * The same on your own executor. {@code Runnable::run} saves the change of thread, but runs the consumer on the client's
+     * event loop, where a slow one delays every call.
+     */
+    public CompletableFuture<Void> forEach(Consumer<Delivery> consumer, Executor executor) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        pump(consumer, done);
+        pump(consumer, executor, done);
         return done;
     }
 
-    private void pump(Consumer<Delivery> consumer, CompletableFuture<Void> done) {
-        CompletableFuture<Optional<Delivery>> next = new CompletableFuture<>();
-        next.thenAccept(delivery -> consumer.accept(delivery.orElseThrow())).whenComplete((nothing, failure) -> {
+    private void pump(Consumer<Delivery> consumer, Executor executor, CompletableFuture<Void> done) {
+        CompletableFuture<Delivery> next = new CompletableFuture<>();
+        next.thenAcceptAsync(consumer, executor).whenComplete((nothing, failure) -> {
             if (failure == null) {
-                pump(consumer, done);
+                pump(consumer, executor, done);
                 return;
             }
             close();
@@ -89,6 +135,7 @@ public final class Subscription implements AutoCloseable {
         private final @Nullable EventVisitor visitor;
         private Position through;
         private boolean advanced;
+        private long openedAtTick;
 
         Source(Route route, Query query, Position after, @Nullable EventVisitor visitor) {
             this.visitor = visitor;
@@ -99,6 +146,7 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public Stream open(Node node, Stream.Listener listener) {
+            openedAtTick = route.loop.ticks();
             Stream stream = node.call(StoreGrpc.getSubscribeMethod(), null, listener);
             stream.sendOnly(ToWire.subscribe(query, through, route.history()).toByteArray());
             return stream;
@@ -113,9 +161,13 @@ public final class Subscription implements AutoCloseable {
         public @Nullable Delivery decode(EventPage message, byte[] bytes, int length) throws IOException {
             Delivery delivery = new Delivery(message.matches().events(), message.reach());
             advanced = delivery.through().isAfter(through);
-            if (advanced) through = delivery.through();
-            else route.findHead();
-            route.see(delivery.through().value());
+            if (advanced) {
+                through = delivery.through();
+                route.see(through.value());
+            } else {
+                // The node only repeats our position, which need not exist, so reads must not wait for it.
+                route.findHead();
+            }
             if (visitor == null) return delivery;
             EventReader.visit(bytes, length, visitor);
             visitor.through(through);
@@ -132,6 +184,17 @@ public final class Subscription implements AutoCloseable {
         @Override
         public boolean keepsUp() {
             return advanced || through.value() >= route.lastSeen();
+        }
+
+        /** A node cannot tell a position that does not exist from one that it has yet to reach. A fresh read can. */
+        @Override
+        public @Nullable RuntimeException objection() {
+            Position head = route.headFoundSince(openedAtTick);
+            if (through.value() <= route.lastSeen() || !through.isAfter(head)) return null;
+            return new InvalidRequestException(new Invalid(
+                    Invalid.Kind.BEYOND_HEAD,
+                    "after",
+                    "is " + through + ", but the log ends at " + head + ", so the events between would be skipped"));
         }
 
         @Override

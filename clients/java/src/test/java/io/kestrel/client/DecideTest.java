@@ -18,7 +18,9 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
+import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
@@ -54,6 +56,25 @@ class DecideTest {
         beforeNextAppend(() -> cluster.log.add(Event.of("Sold", "seat:A1", "fan:rival")));
 
         assertThat(client.decide(buy("A1"))).isEqualTo(new Declined<>("taken", Position.of(1), 1));
+    }
+
+    @Test
+    void aFactSeesTheTruePositionsOfARivalAndOfDecisionsQueuedBeforeIt() {
+        Fact<Long> last = Fact.latestStored(Query.ofTypes("Link"))
+                .map(newest -> newest.map(stored -> stored.position().value()).orElse(0L));
+        Fact<List<StoredEvent>> all = Fact.storedEvents(Query.ofTypes("Link"));
+        Decision<String> link = Decision.given(last, all)
+                .then(facts -> Verdict.append(Event.of("Link")
+                        .withData(facts.get(last) + "/" + facts.get(all).size())));
+        beforeNextAppend(() -> cluster.log.add(Event.of("Link").withData("0/0")));
+
+        start(client, Collections.nCopies(20, link)).forEach(CompletableFuture::join);
+
+        assertThat(client.read(Read.of(Selection.events(Query.ALL))).first().events())
+                .map(stored -> stored.event().data().asText())
+                .isEqualTo(IntStream.rangeClosed(0, 20)
+                        .mapToObj(before -> before + "/" + before)
+                        .toList());
     }
 
     @Test

@@ -10,6 +10,15 @@ final class KestrelExtension implements ParameterResolver {
     private static final ExtensionContext.Namespace NAMESPACE =
             ExtensionContext.Namespace.create(KestrelExtension.class);
 
+    /** JUnit 5.12, which Spring Boot 3.5 brings, closes only what has the older of these two interfaces. */
+    @SuppressWarnings("deprecation")
+    private record Held(EmbeddedKestrel kestrel) implements AutoCloseable, ExtensionContext.Store.CloseableResource {
+        @Override
+        public void close() {
+            kestrel.close();
+        }
+    }
+
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
         Class<?> type = parameter.getParameter().getType();
@@ -19,7 +28,7 @@ final class KestrelExtension implements ParameterResolver {
     @Override
     public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
         EmbeddedKestrel kestrel = context.getStore(NAMESPACE)
-                .getOrComputeIfAbsent(EmbeddedKestrel.class, _ -> EmbeddedKestrel.start(), EmbeddedKestrel.class);
+                .getOrComputeIfAbsent(Held.class, _ -> new Held(EmbeddedKestrel.start()), Held.class).kestrel();
         return parameter.getParameter().getType() == KestrelClient.class ? kestrel.client() : kestrel;
     }
 }

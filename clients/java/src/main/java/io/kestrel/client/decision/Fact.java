@@ -3,6 +3,7 @@ package io.kestrel.client.decision;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -15,15 +16,21 @@ import java.util.function.Function;
 public final class Fact<T> {
     private final Selection selection;
     private final Function<Reading, T> meaning;
+    private final boolean seesPositions;
 
     private Fact(Selection selection, Function<Reading, T> meaning) {
+        this(selection, meaning, false);
+    }
+
+    private Fact(Selection selection, Function<Reading, T> meaning, boolean seesPositions) {
         this.selection = selection;
+        this.seesPositions = seesPositions;
         this.meaning = meaning;
     }
 
     /** The newest matching event. Costs the same however long the history is. */
     public static Fact<Optional<Event>> latest(Query query) {
-        return new Fact<>(Selection.latest(query), Reading::newest);
+        return new Fact<>(Selection.latest(query), reading -> Reading.last(reading.events()));
     }
 
     public static Fact<Boolean> exists(Query query) {
@@ -49,12 +56,29 @@ public final class Fact<T> {
         });
     }
 
+    /**
+     * As {@link #latest}, with the event's position and time of commit. Those are not known earlier, so decisions that change
+     * this fact cannot share a group, and take a round trip each.
+     */
+    public static Fact<Optional<StoredEvent>> latestStored(Query query) {
+        return new Fact<>(Selection.latest(query), reading -> Reading.last(reading.stored()), true);
+    }
+
+    /** As {@link #events}, with positions and times, at the same cost as {@link #latestStored}. */
+    public static Fact<List<StoredEvent>> storedEvents(Query query) {
+        return new Fact<>(Selection.events(query), Reading::stored, true);
+    }
+
     public <U> Fact<U> map(Function<? super T, ? extends U> conversion) {
-        return new Fact<U>(selection, meaning.andThen(conversion));
+        return new Fact<U>(selection, meaning.andThen(conversion), seesPositions);
     }
 
     Selection selection() {
         return selection;
+    }
+
+    boolean seesPositions() {
+        return seesPositions;
     }
 
     T from(Reading reading) {

@@ -39,6 +39,16 @@ final class GroupDraft implements Facts {
         this.readings = readings;
     }
 
+    /** False if it would have to see the position of an earlier member's event, which is not known before the commit. */
+    boolean canTake(Decision<?> decision) {
+        if (members.isEmpty()) return true;
+        for (int i = 0; i < decision.facts.size(); i++) {
+            Fact<?> fact = decision.facts.get(i);
+            if (fact.seesPositions() && changes(fact.selection().query())) return false;
+        }
+        return true;
+    }
+
     <R> Verdict<R> verdictOf(Decision<R> decision) {
         if (!members.isEmpty()) {
             if (tags == null) tags = new HashSet<>();
@@ -57,7 +67,7 @@ final class GroupDraft implements Facts {
         Reading read = readings.get(selection);
         List<Event> later = mayMatch(selection.query()) ? matching(selection.query()) : List.of();
         sawEarlierMembers |= !later.isEmpty();
-        return fact.from(later.isEmpty() ? read : read.followedBy(later, selection, read.asOf()));
+        return fact.from(later.isEmpty() ? read : read.followedByUncommitted(later, selection));
     }
 
     /** Whether the last verdict rests on events that are not committed yet. */

@@ -133,7 +133,12 @@ final class Lane {
         List<PendingDecision<?>> members = new ArrayList<>(round.size());
         for (int i = 0; i < round.size() && draft.dataBytes() <= MOST_DATA_BYTES; i++) {
             PendingDecision<?> call = round.get(i);
-            if (call.needsARound() && decide(call, draft, freshHead)) members.add(call);
+            if (!call.needsARound()) continue;
+            if (!draft.canTake(call.decision)) {
+                roundSize = i;
+                break;
+            }
+            if (decide(call, draft, freshHead)) members.add(call);
         }
         expectsNo = members.isEmpty();
         expectsToLose = false;

@@ -4,32 +4,52 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What one selection found, and the position through which that is complete. */
-record Reading(List<Event> events, long count, Position asOf) {
+/**
+ * What one selection found, and the position through which that is complete.
+ *
+ * @param stored the same events with their positions, unless some are not committed yet
+ */
+record Reading(List<Event> events, List<StoredEvent> stored, long count, Position asOf) {
     static Reading of(Matches matches, Position head) {
-        if (matches.events().isEmpty()) return new Reading(List.of(), matches.count(), head);
-        Event[] events = new Event[matches.events().size()];
-        for (int i = 0; i < events.length; i++)
-            events[i] = matches.events().get(i).event();
-        return new Reading(List.of(events), matches.count(), head);
+        return new Reading(bare(matches.events()), matches.events(), matches.count(), head);
     }
 
-    Optional<Event> newest() {
-        return events.isEmpty() ? Optional.empty() : Optional.of(events.get(events.size() - 1));
+    static <T> Optional<T> last(List<T> all) {
+        return all.isEmpty() ? Optional.empty() : Optional.of(all.get(all.size() - 1));
     }
 
     /** What the selection would find after these further matches. */
-    Reading followedBy(List<Event> later, Selection selection, Position newAsOf) {
-        if (later.isEmpty()) return new Reading(events, count, newAsOf);
+    Reading followedBy(List<StoredEvent> later, Selection selection, Position newAsOf) {
+        return new Reading(
+                extend(events, bare(later), selection),
+                extend(stored, later, selection),
+                count + later.size(),
+                newAsOf);
+    }
+
+    /** The same for the events of a group's earlier members, which have no positions yet. */
+    Reading followedByUncommitted(List<Event> later, Selection selection) {
+        return new Reading(extend(events, later, selection), List.of(), count + later.size(), asOf);
+    }
+
+    private static <T> List<T> extend(List<T> earlier, List<T> later, Selection selection) {
+        if (later.isEmpty()) return earlier;
         return switch (selection.mode()) {
-            case COUNT -> new Reading(events, count + later.size(), newAsOf);
-            case BACKWARDS -> new Reading(List.of(later.get(later.size() - 1)), 1, newAsOf);
-            case FORWARDS ->
-                new Reading(Stream.concat(events.stream(), later.stream()).toList(), count + later.size(), newAsOf);
+            case COUNT -> earlier;
+            case BACKWARDS -> List.of(later.get(later.size() - 1));
+            case FORWARDS -> Stream.concat(earlier.stream(), later.stream()).toList();
         };
+    }
+
+    private static List<Event> bare(List<StoredEvent> stored) {
+        if (stored.isEmpty()) return List.of();
+        Event[] events = new Event[stored.size()];
+        for (int i = 0; i < events.length; i++) events[i] = stored.get(i).event();
+        return List.of(events);
     }
 }

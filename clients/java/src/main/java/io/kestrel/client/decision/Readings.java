@@ -2,7 +2,6 @@ package io.kestrel.client.decision;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
-import io.kestrel.model.Event;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
@@ -58,11 +57,11 @@ final class Readings {
             Selection selection = selections.get(i);
             Reading reading = readings[i];
             if (!missed.head().isAfter(reading.asOf()) || !guards(clauses, selection, reading)) continue;
-            List<Event> later = new ArrayList<>();
+            List<StoredEvent> later = new ArrayList<>();
             for (StoredEvent stored : missed.events()) {
                 if (stored.position().isAfter(reading.asOf())
                         && selection.query().matches(stored.event())) {
-                    later.add(stored.event());
+                    later.add(stored);
                 }
             }
             readings[i] = reading.followedBy(later, selection, missed.head());

@@ -46,9 +46,9 @@ final class TrainingLoad implements AutoCloseable {
                     .runtime(runtime)
                     .timeout(TIMEOUT)
                     .build());
-            direct.subscribe(TrainingCalls.subscription(i), Position.START).forEach(_ -> {});
+            direct.subscribe(TrainingCalls.subscription(i), Position.START).forEach(_ -> {}, Runnable::run);
         }
-        direct.subscribe(Query.ALL, Position.START).forEach(_ -> {});
+        direct.subscribe(Query.ALL, Position.START).forEach(_ -> {}, Runnable::run);
         // The first calls to a cold cluster on few cores take longer than the load's timeout.
         try (KestrelClient admin = KestrelClient.builder(cluster.grpcAddresses())
                 .runtime(runtime)

@@ -93,10 +93,12 @@ final class Subscribers implements AutoCloseable {
             KestrelClient client, Witness witness, @Nullable String tag, Position after, Meter meter) {
         Subscription subscription = client.subscribe(tag == null ? Query.ALL : Query.tagged(tag), after);
         subscription
-                .forEach(delivery -> {
-                    timeLag(delivery.events(), meter);
-                    witness.saw(delivery);
-                })
+                .forEach(
+                        delivery -> {
+                            timeLag(delivery.events(), meter);
+                            witness.saw(delivery);
+                        },
+                        Runnable::run)
                 .whenComplete((ended, failure) -> witness.failed("ended early: " + failure));
         return subscription;
     }

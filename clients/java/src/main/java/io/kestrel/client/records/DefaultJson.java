@@ -1,0 +1,89 @@
+package io.kestrel.client.records;
+
+import com.fasterxml.jackson.core.Version;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.AccessorNamingStrategy;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
+import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import java.io.IOException;
+import java.lang.annotation.Annotation;
+import org.jspecify.annotations.Nullable;
+
+/** A record as a JSON object with a field for each component. Times are ISO 8601 text. */
+final class DefaultJson {
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .annotationIntrospector(new RefusedAnnotations())
+            .addModules(new Jdk8Module(), new JavaTimeModule())
+            .accessorNaming(new OnlyComponents())
+            // A repeated decision is recognised by its bytes, so the same record must give the same ones.
+            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS, SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+            // A newer version of the application may have added a field.
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            // Neither an offset nor the cents of a price may change on the way back.
+            .disable(
+                    DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE,
+                    DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+            .build();
+
+    private DefaultJson() {}
+
+    static byte[] write(Object record) throws IOException {
+        return MAPPER.writeValueAsBytes(record);
+    }
+
+    static Object read(byte[] json, Class<?> record) throws IOException {
+        return MAPPER.readValue(json, record);
+    }
+
+    /** A method such as {@code isFree()} is derived from the event, and is no part of it. */
+    private static final class OnlyComponents extends DefaultAccessorNamingStrategy.Provider {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public AccessorNamingStrategy forRecord(MapperConfig<?> config, AnnotatedClass record) {
+            return new DefaultAccessorNamingStrategy.RecordNaming(config, record) {
+                @Override
+                public @Nullable String findNameForRegularGetter(AnnotatedMethod method, String name) {
+                    return _fieldNames.contains(name) ? name : null;
+                }
+
+                @Override
+                public @Nullable String findNameForIsGetter(AnnotatedMethod method, String name) {
+                    return null;
+                }
+            };
+        }
+    }
+
+    /**
+     * In the shaded client this Jackson is a private copy, which does not know the application's annotations. To overlook a
+     * {@code JsonIgnore} would put a secret in the log for good, so they are refused, in the plain client too.
+     */
+    private static final class RefusedAnnotations extends NopAnnotationIntrospector {
+        private static final long serialVersionUID = 1;
+
+        /** Jackson asks this of every annotation that it meets, however deep in the record. */
+        @Override
+        public boolean isAnnotationBundle(Annotation annotation) {
+            String name = annotation.annotationType().getName();
+            if (!name.contains(".jackson.")) return false;
+            throw new IllegalArgumentException(
+                    "@" + name + " would be ignored. Give your own mapper to EventTypes.withFormat.");
+        }
+
+        @Override
+        public Version version() {
+            return Version.unknownVersion();
+        }
+    }
+}

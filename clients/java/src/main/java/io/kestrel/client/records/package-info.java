@@ -1,0 +1,2 @@
+/** Events as records: see {@link io.kestrel.client.records.EventTypes}. */
+package io.kestrel.client.records;
