@@ -326,22 +326,32 @@
               <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
                 <resource>META-INF/LICENSE</resource>
               </transformer>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
+                <resource>META-INF/NOTICE.txt</resource>
+              </transformer>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
+                <resource>META-INF/LICENSE.txt</resource>
+              </transformer>
             </transformers>
             <filters>
               <filter>
                 <artifact>*:*</artifact>
                 <!-- Other tools would find these by their names, and take them for the application's. -->
                 <excludes>
+                  <exclude>**/*.kotlin_module</exclude>
                   <exclude>**/*.proto</exclude>
                   <exclude>**/module-info.class</exclude>
                   <exclude>META-INF/INDEX.LIST</exclude>
                   <exclude>META-INF/MANIFEST.MF</exclude>
                   <exclude>META-INF/io.netty.versions.properties</exclude>
+                  <exclude>META-INF/maven/**</exclude>
+                  <exclude>META-INF/micrometer-*.properties</exclude>
                   <exclude>META-INF/native-image/**</exclude>
                   <exclude>META-INF/proguard/**</exclude>
                   <exclude>META-INF/services/io.micrometer.context.*</exclude>
                   <exclude>META-INF/services/reactor.*</exclude>
                   <exclude>META-INF/versions/**</exclude>
+                  <exclude>gen.sh</exclude>
                 </excludes>
               </filter>
             </filters>

@@ -87,6 +87,7 @@
               <exclude>org.codehaus.mojo:animal-sniffer-annotations</exclude>
             </excludes>
           </artifactSet>
+          <!-- JRaft keeps its package, because it reads the names of its classes from a binary file. -->
           <relocations>
             <relocation>
               <pattern>io.kestrel</pattern>
@@ -96,10 +97,6 @@
                 <exclude>io.kestrel.junit.**</exclude>
                 <exclude>io.kestrel.model.**</exclude>
               </excludes>
-            </relocation>
-            <relocation>
-              <pattern>com.alipay</pattern>
-              <shadedPattern>io.kestrel.junit.shaded.com.alipay</shadedPattern>
             </relocation>
             <relocation>
               <pattern>com.codahale</pattern>
