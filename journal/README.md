@@ -92,6 +92,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [python-client](python-client.md): one copy of the logic for two APIs, and the scenarios that all clients share
 - [typescript-client](typescript-client.md): the same answers from a small client, and three things that a new user met
 - [example-application](example-application.md): a seat map that a newcomer can open and copy
+- [shading](shading.md): a client and a test node that clash with nothing, records, and Spring Boot
 - [umadb-layer](umadb-layer.md): serving UmaDB's clients, which send no key
 - [security](security.md): where tokens live, revoking them on open streams, web pages, private files and the audit log
 - [monitoring](monitoring.md): metrics and a console that fit a small node, and how it explains an append

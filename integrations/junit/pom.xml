@@ -21,6 +21,13 @@
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-gateway</artifactId>
       <optional>true</optional>
+      <!-- This node has no archive. -->
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <!-- The node has a log of its own, so that the application's settings do not make it talk. -->
     <dependency>
@@ -80,6 +87,7 @@
               <exclude>at.yawk.lz4:*</exclude>
               <exclude>net.java.dev.jna:*</exclude>
               <exclude>io.netty:netty-tcnative-*</exclude>
+              <exclude>com.google.api.grpc:proto-google-common-protos</exclude>
               <exclude>com.google.android:annotations</exclude>
               <exclude>com.google.code.findbugs:jsr305</exclude>
               <exclude>com.google.errorprone:*</exclude>

@@ -28,7 +28,8 @@ final class KestrelExtension implements ParameterResolver {
     @Override
     public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
         EmbeddedKestrel kestrel = context.getStore(NAMESPACE)
-                .getOrComputeIfAbsent(Held.class, _ -> new Held(EmbeddedKestrel.start()), Held.class).kestrel();
+                .getOrComputeIfAbsent(Held.class, _ -> new Held(EmbeddedKestrel.start()), Held.class)
+                .kestrel();
         return parameter.getParameter().getType() == KestrelClient.class ? kestrel.client() : kestrel;
     }
 }

@@ -34,7 +34,8 @@ public class KestrelAutoConfiguration {
                     .getManagers()
                     .getTrustManagerFactory()));
         }
-        if (settings.token() != null && !settings.token().isBlank()) client.token(settings.token().strip());
+        if (settings.token() != null && !settings.token().isBlank())
+            client.token(settings.token().strip());
         if (settings.history() != null) client.history(settings.history());
         if (settings.mostCalls() != null) client.mostCalls(settings.mostCalls());
         if (settings.shedExcess() != null) client.shedExcess(settings.shedExcess());

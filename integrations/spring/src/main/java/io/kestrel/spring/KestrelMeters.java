@@ -24,16 +24,29 @@ final class KestrelMeters implements MeterBinder {
     public void bindTo(MeterRegistry registry) {
         counter("appends", "Appends and groups sent", ClientStats::appends).register(registry);
         counter("reads", "Reads and key look-ups sent", ClientStats::reads).register(registry);
-        counter("resends", "Further attempts at a request", ClientStats::resends).register(registry);
-        counter("conflicts", "Appends that lost to a rival", ClientStats::conflicts).register(registry);
-        counter("leader.changes", "New leaders learnt of", ClientStats::leaderChanges).register(registry);
+        counter("resends", "Further attempts at a request", ClientStats::resends)
+                .register(registry);
+        counter("conflicts", "Appends that lost to a rival", ClientStats::conflicts)
+                .register(registry);
+        counter("leader.changes", "New leaders learnt of", ClientStats::leaderChanges)
+                .register(registry);
         for (View view : views.definitions()) {
-            gauge(view, "lag.events", "Events after the view's position", ViewStatus::lagEvents).register(registry);
-            gauge(view, "lag", "The age of the first of them", status -> status.lagTime().toMillis() / 1e3)
+            gauge(view, "lag.events", "Events after the view's position", ViewStatus::lagEvents)
+                    .register(registry);
+            gauge(
+                            view,
+                            "lag",
+                            "The age of the first of them",
+                            status -> status.lagTime().toMillis() / 1e3)
                     .baseUnit("seconds")
                     .register(registry);
-            gauge(view, "parked", "Events set aside after failing", ViewStatus::parked).register(registry);
-            gauge(view, "stopped", "1 if it needs a person", status -> status.state() == ViewStatus.State.STOPPED ? 1 : 0)
+            gauge(view, "parked", "Events set aside after failing", ViewStatus::parked)
+                    .register(registry);
+            gauge(
+                            view,
+                            "stopped",
+                            "1 if it needs a person",
+                            status -> status.state() == ViewStatus.State.STOPPED ? 1 : 0)
                     .register(registry);
         }
     }
@@ -52,7 +65,8 @@ final class KestrelMeters implements MeterBinder {
 
     private double valueOf(View view, ToDoubleFunction<ViewStatus> value) {
         return views.all().stream()
-                .filter(running -> running.view().name().equals(view.name()) && running.view().version() == view.version())
+                .filter(running -> running.view().name().equals(view.name())
+                        && running.view().version() == view.version())
                 .mapToDouble(running -> value.applyAsDouble(running.status()))
                 .findAny()
                 .orElse(Double.NaN);

@@ -37,9 +37,14 @@ class PropertiesTest {
     @Test
     @Tag("slow")
     void theShadedClientReachesASecuredNodeWithEitherKindOfTrust(@TempDir Path dir) {
-        assertThat(KestrelClient.class.getProtectionDomain().getCodeSource().getLocation().getPath())
+        assertThat(KestrelClient.class
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .getPath())
                 .contains("kestrel-client-shaded");
-        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.in(dir).nodes(1).light().secure(true))) {
+        try (LocalCluster cluster =
+                LocalCluster.start(ClusterOptions.in(dir).nodes(1).light().secure(true))) {
             Secrets secrets = cluster.secrets().orElseThrow();
             ApplicationContextRunner writer = application.withPropertyValues(
                     "kestrel.connect=127.0.0.1:1," + cluster.grpcAddresses().getFirst(),
@@ -91,7 +96,8 @@ class PropertiesTest {
     void aClientOfTheApplicationsOwnIsUsedInstead() {
         application
                 .withBean("own", KestrelClient.class, () -> KestrelClient.connect("127.0.0.1:2"))
-                .run(context -> assertThat(context).getBeanNames(KestrelClient.class).containsExactly("own"));
+                .run(context ->
+                        assertThat(context).getBeanNames(KestrelClient.class).containsExactly("own"));
     }
 
     @Test
@@ -110,6 +116,7 @@ class PropertiesTest {
 
     private static Consumer<AppendResult> invalid(Invalid.Kind kind) {
         return answer -> assertThat(answer)
-                .isInstanceOfSatisfying(Invalid.class, invalid -> assertThat(invalid.kind()).isEqualTo(kind));
+                .isInstanceOfSatisfying(
+                        Invalid.class, invalid -> assertThat(invalid.kind()).isEqualTo(kind));
     }
 }

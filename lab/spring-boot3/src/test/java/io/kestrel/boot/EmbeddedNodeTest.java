@@ -57,7 +57,11 @@ class EmbeddedNodeTest {
 
     @Test
     void itsJarHoldsNoLibraryUnderItsOwnNameButJRaft() throws Exception {
-        URI location = EmbeddedKestrel.class.getProtectionDomain().getCodeSource().getLocation().toURI();
+        URI location = EmbeddedKestrel.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toURI();
         try (JarFile jar = new JarFile(Path.of(location).toFile())) {
             assertThat(jar.stream().filter(entry -> !entry.isDirectory()).map(JarEntry::getName))
                     .filteredOn(name -> !name.matches("(META-INF/(services/|native/lib))?io.kestrel.junit.*"))
@@ -68,7 +72,8 @@ class EmbeddedNodeTest {
     }
 
     private static String get(String path) throws IOException {
-        try (InputStream body = URI.create("http://" + injectedAddress + path).toURL().openStream()) {
+        try (InputStream body =
+                URI.create("http://" + injectedAddress + path).toURL().openStream()) {
             return new String(body.readAllBytes(), StandardCharsets.UTF_8);
         }
     }

@@ -39,7 +39,8 @@ class Tickets {
             Fact<Boolean> sold = Fact.exists(SALES.query("seat:" + seat));
             Outcome<String> outcome = kestrel.decide(Decision.given(sold)
                     .then(facts -> facts.get(sold) ? Verdict.no("taken") : SALES.append(new SeatSold(seat, fan, 80))));
-            if (!(outcome instanceof Outcome.Accepted<String> sale)) throw new IllegalStateException(outcome.toString());
+            if (!(outcome instanceof Outcome.Accepted<String> sale))
+                throw new IllegalStateException(outcome.toString());
 
             views.get("seats").await(sale.committed().last(), Duration.ofSeconds(30));
             return jdbc.queryForList("SELECT seat FROM seats WHERE fan = ?", String.class, fan);

@@ -107,8 +107,11 @@ class TicketsTest {
         String boot = SpringBootVersion.getVersion().substring(0, 1);
 
         assertThat(Path.of("").toAbsolutePath()).hasFileName("spring-boot" + boot);
-        assertThat(Version.identify().get("netty-common").artifactVersion()).startsWith(boot.equals("3") ? "4.1." : "4.2.");
-        assertThat(System.getProperty("java.class.path")).contains("protobuf-java-3.").doesNotContain("grpc");
+        assertThat(Version.identify().get("netty-common").artifactVersion())
+                .startsWith(boot.equals("3") ? "4.1." : "4.2.");
+        assertThat(System.getProperty("java.class.path"))
+                .contains("protobuf-java-3.")
+                .doesNotContain("grpc");
     }
 
     @Test
@@ -117,7 +120,8 @@ class TicketsTest {
         assertThatIllegalStateException()
                 .isThrownBy(() -> boxOffice.buy("A1", "bo"))
                 .withMessageContaining("taken");
-        assertThat(meters.get("kestrel.client.appends").functionCounter().count()).isPositive();
+        assertThat(meters.get("kestrel.client.appends").functionCounter().count())
+                .isPositive();
     }
 
     @Test
@@ -125,7 +129,8 @@ class TicketsTest {
         kestrel.append(Append.of(Event.of("Scanned")));
 
         assertThat(views.get("scans").await(kestrel.lastSeen(), PATIENCE)).isTrue();
-        assertThat(jdbc.queryForList("SELECT attempt FROM scans", Integer.class)).containsExactly(3, 3);
+        assertThat(jdbc.queryForList("SELECT attempt FROM scans", Integer.class))
+                .containsExactly(3, 3);
     }
 
     /** Spring 7 does this to every cached test context. */
@@ -149,22 +154,27 @@ class TicketsTest {
 
         await().atMost(PATIENCE).until(() -> health("/kestrelViews").statusCode() == 503);
         await().atMost(PATIENCE).until(() -> gauge("stopped") == 1 && gauge("lag.events") == 1 && gauge("lag") > 0);
-        await().atMost(PATIENCE).until(() -> health("/kestrelViews").body().contains("cannot read a SeatSold"));
+        await().atMost(PATIENCE).until(() -> health("/kestrelViews").body().contains("Unrecognized token"));
         await().atMost(PATIENCE).until(() -> health("/kestrel").statusCode() == 200);
     }
 
     @Test
     void theGuideShowsThisCode() throws IOException {
         Path sources = Path.of("../spring-boot3/src/test/java/io/kestrel/boot");
-        String code = Files.readString(sources.resolve("Tickets.java")) + Files.readString(sources.resolve("TicketsTest.java"));
+        String code = Files.readString(sources.resolve("Tickets.java"))
+                + Files.readString(sources.resolve("TicketsTest.java"));
         String[] examples = Files.readString(Path.of("../../docs/spring.md")).split("```java\n");
 
         assertThat(examples).hasSizeGreaterThan(1);
-        for (int i = 1; i < examples.length; i++) assertThat(code).containsIgnoringWhitespaces(examples[i].split("```")[0]);
+        for (int i = 1; i < examples.length; i++)
+            assertThat(code).containsIgnoringWhitespaces(examples[i].split("```")[0]);
     }
 
     private double gauge(String name) {
-        return meters.get("kestrel.client.view." + name).tags("view", "seats").gauge().value();
+        return meters.get("kestrel.client.view." + name)
+                .tags("view", "seats")
+                .gauge()
+                .value();
     }
 
     private HttpResponse<String> health(String part) {
