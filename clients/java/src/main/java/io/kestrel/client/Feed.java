@@ -133,7 +133,8 @@ final class Feed<T> {
 
     void tick() {
         if (finished) return;
-        if (failuresInARow > 0 && !source.isFinite() && route.loop.ticks() >= warnAtTick)
+        boolean starved = failuresInARow > 0 && arrivedBytes < AHEAD_BYTES;
+        if (starved && !source.isFinite() && route.loop.ticks() >= warnAtTick)
             route.warnOfStuckSubscription(String.valueOf(problem));
         if (leg == null) {
             if (route.loop.ticks() >= resumeAtTick) connect();

@@ -42,7 +42,8 @@ class Tickets {
             if (!(outcome instanceof Outcome.Accepted<String> sale))
                 throw new IllegalStateException(outcome.toString());
 
-            views.get("seats").await(sale.committed().last(), Duration.ofSeconds(30));
+            if (!views.get("seats").await(sale.committed().last(), Duration.ofSeconds(30)))
+                throw new IllegalStateException("sold, but not shown yet");
             return jdbc.queryForList("SELECT seat FROM seats WHERE fan = ?", String.class, fan);
         }
     }
