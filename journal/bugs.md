@@ -151,4 +151,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - The TypeScript client could turn Refused into Unknown: a timer that fired early left time for one more attempt, which then timed out. `write.test.ts`, "a back-off that reaches the deadline"
 - The console drew 10 s for a wait of 5 s, because one bucket of the histogram went from 2.5 s to 10 s. Found by a new user. `SampledTimerTest.aCallThatTimesOutAfterFiveSecondsIsCountedCloseToThat`
 - A subscription that began beyond the head raised the client's `lastSeen` to that position, because the node repeats it as progress, so later reads waited for events that did not exist. Found by reading. `SubscriptionTest.oneThatBeginsBeyondTheHeadFailsAndLeavesReadsAlone`
+- A subscription that began beyond the head waited in silence, and would then have skipped the events up to its position. `ClientGuideTest.aSubscriptionBeyondTheHeadFails`
 - A `nextAsync` that was cancelled or timed out still took its delivery, whose events were then never shown. Found by reading. `SubscriptionTest.aWaitThatWasGivenUpLosesNoEvent`

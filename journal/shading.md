@@ -22,8 +22,9 @@ The test of the jar's contents proved its use within minutes, when the node gain
 ## Subscriptions
 
 - **A slow `forEach`** held the event loop. It now runs on a shared pool. The benchmarks' subscribers ask for the loop, so they measure what they did before.
-- **Beyond the head.** A node cannot refuse that, since it may merely lag. The client already made a fresh read whenever a subscription stood still, and now compares that head
-  with its position. Only a read that began after the subscription counts. A warning alone was the alternative, but such a subscription skips events.
+- **Beyond the head.** A node cannot refuse that, since it may merely lag. So a client that has not seen the position itself makes a fresh read, and compares.
+  Only a read that began after the subscription counts. A warning alone was the alternative, but such a subscription skips events.
+  The first version checked after each delivery, and passed against the fake node. A real one delivers nothing until it has reached the position, and the fake now does the same.
 - **A dead address** does not end a subscription, since an outage looks the same, and views must outlast one.
 
 ## Positions in facts

@@ -52,8 +52,8 @@ final class Feed<T> {
         /** False if the last message shows that its node, though alive, is being left behind. */
         boolean keepsUp();
 
-        /** Why the stream must end although its node goes on, or null. Asked after each message. */
-        default @Nullable RuntimeException objection() {
+        /** Why no node will ever serve the stream from where it stands, or null. Asked at every tick. */
+        default @Nullable RuntimeException checkPosition() {
             return null;
         }
 
@@ -133,6 +133,11 @@ final class Feed<T> {
 
     void tick() {
         if (finished) return;
+        RuntimeException impossible = source.checkPosition();
+        if (impossible != null) {
+            end(impossible);
+            return;
+        }
         boolean starved = failuresInARow > 0 && arrivedBytes < AHEAD_BYTES;
         if (starved && !source.isFinite() && route.loop.ticks() >= warnAtTick)
             route.warnOfStuckSubscription(String.valueOf(problem));
@@ -182,12 +187,6 @@ final class Feed<T> {
         } catch (IOException | RuntimeException | Error partlyHandedOver) {
             // Carrying on elsewhere would repeat what a visitor has been shown already.
             end(new CompletionException(partlyHandedOver));
-            return;
-        }
-        RuntimeException objection = source.objection();
-        if (objection != null) {
-            arrived.clear();
-            end(objection);
             return;
         }
         if (decoded != null) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * History and then live events, in order, with no gap and no duplicate. Nothing is fetched much before it is asked for.
  * Once it is closed, by itself or with its client, waiting for more throws a {@link CancellationException}. If it was to
- * begin beyond the end of the log, that throws an {@link InvalidRequestException} instead, within a second or two.
+ * begin beyond the end of the log, that throws an {@link InvalidRequestException} instead.
  */
 public final class Subscription implements AutoCloseable {
     /** Nodes report progress twice a second. */
@@ -135,7 +135,7 @@ public final class Subscription implements AutoCloseable {
         private final @Nullable EventVisitor visitor;
         private Position through;
         private boolean advanced;
-        private long openedAtTick;
+        private long firstOpenedAtTick = Long.MAX_VALUE;
 
         Source(Route route, Query query, Position after, @Nullable EventVisitor visitor) {
             this.visitor = visitor;
@@ -146,7 +146,7 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public Stream open(Node node, Stream.Listener listener) {
-            openedAtTick = route.loop.ticks();
+            firstOpenedAtTick = Math.min(firstOpenedAtTick, route.loop.ticks());
             Stream stream = node.call(StoreGrpc.getSubscribeMethod(), null, listener);
             stream.sendOnly(ToWire.subscribe(query, through, route.history()).toByteArray());
             return stream;
@@ -161,13 +161,9 @@ public final class Subscription implements AutoCloseable {
         public @Nullable Delivery decode(EventPage message, byte[] bytes, int length) throws IOException {
             Delivery delivery = new Delivery(message.matches().events(), message.reach());
             advanced = delivery.through().isAfter(through);
-            if (advanced) {
-                through = delivery.through();
-                route.see(through.value());
-            } else {
-                // The node only repeats our position, which need not exist, so reads must not wait for it.
-                route.findHead();
-            }
+            if (advanced) through = delivery.through();
+            else route.findHead();
+            route.see(delivery.through().value());
             if (visitor == null) return delivery;
             EventReader.visit(bytes, length, visitor);
             visitor.through(through);
@@ -188,9 +184,11 @@ public final class Subscription implements AutoCloseable {
 
         /** A node cannot tell a position that does not exist from one that it has yet to reach. A fresh read can. */
         @Override
-        public @Nullable RuntimeException objection() {
-            Position head = route.headFoundSince(openedAtTick);
-            if (through.value() <= route.lastSeen() || !through.isAfter(head)) return null;
+        public @Nullable RuntimeException checkPosition() {
+            if (through.value() <= route.lastSeen()) return null;
+            route.findHead();
+            Position head = route.headFoundSince(firstOpenedAtTick);
+            if (!through.isAfter(head)) return null;
             return new InvalidRequestException(new Invalid(
                     Invalid.Kind.BEYOND_HEAD,
                     "after",

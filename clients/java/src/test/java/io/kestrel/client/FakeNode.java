@@ -192,6 +192,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         Query query = FromWire.query(request.getQuery());
         AtomicLong through = new AtomicLong(request.getAfter());
         keepSending(out, () -> {
+            // A real node serves nothing before it has reached the position.
+            if (head() < request.getAfter()) return true;
             long head = Math.max(through.get(), Math.min(head(), through.get() + cluster.pageEvents));
             var events = cluster.log
                     .select(Selection.events(query).after(Position.of(through.getAndSet(head))), head, Long.MAX_VALUE)

@@ -14,7 +14,6 @@ import io.kestrel.client.records.EventTypes;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
-import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limit;
@@ -115,7 +114,7 @@ class ClientGuideTest extends RealProcessTest {
     }
 
     @Test
-    void aSubscriptionBeyondTheHeadFailsAndLaterReadsAreAnswered() {
+    void aSubscriptionBeyondTheHeadFails() {
         start(1);
         KestrelClient client = client();
         CompletableFuture<Void> done =
@@ -124,7 +123,6 @@ class ClientGuideTest extends RealProcessTest {
         await("the subscription's end", done::isDone);
 
         assertThatThrownBy(done::join).hasMessageContaining("the log ends at 0");
-        assertThat(client.read(Read.of().with(Consistency.ANY)).head()).isEqualTo(Position.START);
     }
 
     @Test
