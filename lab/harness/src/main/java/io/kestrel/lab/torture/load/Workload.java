@@ -29,8 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class Workload implements AutoCloseable {
     /** Beyond this many errands a second, more varied ones would only conflict; the rest are plain purchases. */
     private static final int MOST_VARIED_RATE = 1_500;
-    /** Enough that no carrier thread ever lacks work. */
-    private static final int MOST_WAITING_TO_RUN = 1_000;
+
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /**
+     * Enough that no carrier thread ever lacks work. An HTTP call passes through that queue four times, so on a small machine a
+     * long one would add seconds to the time that is charged to the node.
+     */
+    private static final int MOST_WAITING_TO_RUN = CORES < 8 ? 32 * CORES : 1_000;
 
     private static final VirtualThreadSchedulerMXBean SCHEDULER =
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
