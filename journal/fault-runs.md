@@ -2,6 +2,25 @@
 
 Every counted run of the independent check, newest first. [Verification](../docs/verification.md) says how the checks work.
 
+## The two failed seeds again, on `c7f3abd0`
+
+This build has the changes for [a cold restart](cold-restart.md) and for [leaders that gave way in vain](consensus-core.md#giving-way-in-vain). Each run had 8 cores to itself, and drew the faults that it had drawn before.
+
+| Seed | Options | Verdict |
+|--:|---|---|
+| 290665145 | `--nodes 5 --rate 5000`, with the two faults of a copy | Passed, in one run |
+| 965919537 | `--edition v2 --secure --rate 10000`, on two machines | Both healed in time, the replacement within 98 s. **Both broke `ANSWERED_IN_TIME`:** 57 of 6.0 million answers, and 18,581 of 5.5 million. No other check failed. |
+
+In the late answers that the verdicts list, a thread of the node had waited 1.8 to 6.2 s for a core. Some were calls whose deadline the run's own client keeps, so that process was starved too.
+The load is more than those machines carry: 29 and 36% of its errands were skipped. Nothing was changed for this, and the failure stands.
+
+## Two cores
+
+`ShortTortureTest` broke `ANSWERED_IN_TIME` in five runs of five on two cores, always with the first HTTP calls. Those of all three nodes were noted at the same moment, 5 s after they had begun, though they had
+taken the log's first positions. *Wrong guess:* that loading the run's libraries beforehand would cure it. Three of those five runs had that change. Thread dumps then showed both of the run's
+carrier threads busy in every sample, while a node's event loop was often idle. Up to 1,000 errands waited for those two threads, and an HTTP call waits among them several times.
+Under 8 cores that queue now holds 32 for each core. The limit of 3 s and the rates are as they were.
+
 ## `66fc8a7e` and `ebafbbfd`
 
 All seeds are of edition `v2`. By mistake it gained a fault between these builds, so a seed draws other faults on each. That has since been undone: `v2` is as it was on `66fc8a7e`.
