@@ -19,7 +19,8 @@ The load is more than those machines carry: 29 and 36% of its errands were skipp
 `ShortTortureTest` broke `ANSWERED_IN_TIME` in five runs of five on two cores, always with the first HTTP calls. Those of all three nodes were noted at the same moment, 5 s after they had begun, though they had
 taken the log's first positions. *Wrong guess:* that loading the run's libraries beforehand would cure it. Three of those five runs had that change. Thread dumps then showed both of the run's
 carrier threads busy in every sample, while a node's event loop was often idle. Up to 1,000 errands waited for those two threads, and an HTTP call waits among them several times.
-Under 8 cores that queue now holds 32 for each core. The limit of 3 s and the rates are as they were.
+Under 8 cores that queue now holds 32 for each core. The limit of 3 s and the rates are as they were. The three recorded seeds then passed, with 93 to 99% of their errands started, and so did a new one.
+An independent review found the test as strict, and noted that a burst now reaches a cold node more gently while the run itself is behind.
 
 ## `66fc8a7e` and `ebafbbfd`
 
