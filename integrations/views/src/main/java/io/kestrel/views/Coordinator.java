@@ -27,7 +27,10 @@ final class Coordinator {
     private final Map<Integer, PartitionWorker> workers = new ConcurrentHashMap<>();
     private volatile @Nullable String trouble;
     private volatile boolean ownsFirstPartition;
-    private boolean closed;
+    private volatile boolean closed;
+
+    /** So that a renewal that is under way cannot bring back a lease that was given up. */
+    private final Object leaseLock = new Object();
 
     Coordinator(View view, KestrelClient client, Database database, Leases leases, Runnable onCommit) {
         this.view = view;
@@ -47,7 +50,9 @@ final class Coordinator {
         String found = null;
         try {
             List<Leases.Holder> live = database.autoCommitted(sql -> {
-                leases.renew(sql);
+                synchronized (leaseLock) {
+                    if (!closed) leases.renew(sql);
+                }
                 return leases.live(sql);
             });
             found = assign(leases.peers(live), history);
@@ -83,7 +88,9 @@ final class Coordinator {
         for (PartitionWorker worker : workers.values()) worker.awaitEnd(deadlineNanos);
         try {
             database.autoCommitted(sql -> {
-                leases.release(sql);
+                synchronized (leaseLock) {
+                    leases.release(sql);
+                }
                 return true;
             });
         } catch (Exception e) {

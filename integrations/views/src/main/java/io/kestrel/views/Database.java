@@ -44,26 +44,35 @@ final class Database {
 
     /** If this throws, the transaction may still have committed. */
     <T> T transaction(Work<T> work) throws Exception {
-        return borrowing(false, sql -> {
-            dialect.label(sql, view, instance);
-            T result = work.run(sql);
-            sql.connection().commit();
-            return result;
+        return committing(sql -> {
+            dialect.begin(sql, view, instance);
+            return work.run(sql);
         });
     }
 
-    /** A transaction that creates, switches or drops tables. One runs at a time, over all views and instances. */
+    /**
+     * A transaction that creates, switches or drops tables. One runs at a time, over all views and instances. It carries no
+     * instance's label, since one that is starting has no lease yet and would be taken for dead.
+     */
     <T> T schemaChange(Work<T> work) throws Exception {
         boolean local = !dialect.hasSchemaLock();
         if (local) LOCAL_SCHEMA_LOCK.lock();
         try {
-            return transaction(sql -> {
+            return committing(sql -> {
                 dialect.lockSchema(sql);
                 return work.run(sql);
             });
         } finally {
             if (local) LOCAL_SCHEMA_LOCK.unlock();
         }
+    }
+
+    private <T> T committing(Work<T> work) throws Exception {
+        return borrowing(false, sql -> {
+            T result = work.run(sql);
+            sql.connection().commit();
+            return result;
+        });
     }
 
     private <T> T borrowing(boolean autoCommit, Work<T> work) throws Exception {

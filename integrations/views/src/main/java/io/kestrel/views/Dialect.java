@@ -11,8 +11,11 @@ interface Dialect {
         return product.equals("PostgreSQL") ? new PostgresDialect() : STANDARD;
     }
 
-    /** Marks the current transaction as this instance's, for {@link #endTransactionsExcept}. */
-    default void label(Sql sql, String view, String instance) throws SQLException {}
+    /**
+     * Labels the current transaction as this instance's, for {@link #endTransactionsExcept}, and limits its waits for locks.
+     * Otherwise workers that wait for a frozen instance could hold every connection, and leave none with which to end it.
+     */
+    default void begin(Sql sql, String view, String instance) throws SQLException {}
 
     /** A frozen instance keeps its row locks, and would hold up its successor until it woke. Returns how many were ended. */
     default int endTransactionsExcept(Sql sql, String view, Set<String> liveInstances) throws SQLException {

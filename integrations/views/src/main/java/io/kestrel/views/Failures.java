@@ -1,5 +1,6 @@
 package io.kestrel.views;
 
+import io.kestrel.model.UnavailableException;
 import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
 import java.sql.SQLTransientException;
@@ -9,9 +10,9 @@ import java.util.List;
 /** Tells an event that cannot be applied from a database that is in trouble. Only the first may be parked. */
 final class Failures {
     enum Blame {
-        /** It should pass by itself. */
-        DATABASE,
-        /** A missing table, right or class. It would fail good events too, and needs a person. */
+        /** The database or the cluster is in trouble, which should pass by itself. */
+        OUTAGE,
+        /** A missing table, right or class, or no room to park. It would fail good events too, and needs a person. */
         DEPLOYMENT,
         EVENT
     }
@@ -29,12 +30,13 @@ final class Failures {
     static Blame blame(Throwable failure) {
         Blame blame = Blame.EVENT;
         for (Throwable cause : causes(failure)) {
-            if (cause instanceof Error) blame = Blame.DEPLOYMENT;
+            if (cause instanceof UnavailableException) return Blame.OUTAGE;
+            if (cause instanceof Error || cause instanceof BlockedException) blame = Blame.DEPLOYMENT;
             if (!(cause instanceof SQLException sql)) continue;
             String state = sql.getSQLState() == null ? "" : sql.getSQLState();
             if (sql instanceof SQLTransientException
                     || sql instanceof SQLRecoverableException
-                    || PASSING.stream().anyMatch(state::startsWith)) return Blame.DATABASE;
+                    || PASSING.stream().anyMatch(state::startsWith)) return Blame.OUTAGE;
             if (state.startsWith(BAD_STATEMENT)) blame = Blame.DEPLOYMENT;
         }
         return blame;

@@ -86,7 +86,8 @@ final class Monitor {
     /** @param otherTrouble what the rest of this instance has to complain of */
     ViewStatus status(Optional<String> otherTrouble) {
         Stored now = stored;
-        Log last = log;
+        // Nothing is due to a retired version, so its lag must not grow and raise alarms.
+        Log last = now.stage() == Stage.RETIRED ? null : log;
         Optional<String> stop = now.stage() == Stage.RETIRED ? Optional.empty() : whyStopped(now);
         State state = switch (now.stage()) {
             case BUILDING, SWITCHING -> State.BUILDING;

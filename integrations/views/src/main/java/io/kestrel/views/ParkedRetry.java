@@ -7,7 +7,6 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
-import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,7 +47,7 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
                     .lock(sql, parked.partition())
                     .filter(row ->
                             client.history().filter(row::isOfAnotherHistoryThan).isEmpty())
-                    .orElseThrow(() -> new SQLException(view + " is retired, or belongs to another history", "42000"));
+                    .orElseThrow(() -> new BlockedException(view + " is retired, or belongs to another history"));
             if (!new Parking(view).remove(sql, parked.position())) return false;
             PartitionWriter.handle(view, sql, List.of(event));
             Checkpoints.of(view)

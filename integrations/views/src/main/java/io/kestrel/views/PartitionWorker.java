@@ -41,7 +41,7 @@ final class PartitionWorker {
     private Position position = Position.START;
     private int batchSize;
     private int eventFailures;
-    private int databaseFailures;
+    private int outageFailures;
 
     PartitionWorker(View view, KestrelClient client, PartitionWriter writer, int partition, Runnable onCommit) {
         this.view = view;
@@ -129,7 +129,7 @@ final class PartitionWorker {
             done = end;
             position = to;
             eventFailures = 0;
-            databaseFailures = 0;
+            outageFailures = 0;
             trouble = null;
             onCommit.run();
         }
@@ -141,10 +141,10 @@ final class PartitionWorker {
         // Halving finds the event at fault and commits those before it. It also eases a deadlock or a timeout.
         if (!batch.isEmpty()) batchSize = Math.max(1, batch.size() / 2);
         Blame blame = Failures.blame(failure);
-        if (blame == Blame.DATABASE || batch.isEmpty()) {
+        if (blame == Blame.OUTAGE || batch.isEmpty()) {
             trouble = Failures.describe(failure);
-            if (databaseFailures++ == 0) LOG.warn("{} retries partition {}: {}", view, partition, trouble);
-            Duration pause = view.onFailure().pauseAfter(databaseFailures);
+            if (outageFailures++ == 0) LOG.warn("{} retries partition {}: {}", view, partition, trouble);
+            Duration pause = view.onFailure().pauseAfter(outageFailures);
             pause(pause.compareTo(LONGEST_OUTAGE_PAUSE) < 0 ? pause : LONGEST_OUTAGE_PAUSE);
             return false;
         }
@@ -165,7 +165,7 @@ final class PartitionWorker {
                     LOG.warn("{} has parked the event at position {}", view, event.position(), failure);
                     return true;
                 }
-            } catch (ViewException noRoom) {
+            } catch (BlockedException noRoom) {
                 why = Failures.describe(noRoom);
             }
             if (eventFailures == view.onFailure().attempts())

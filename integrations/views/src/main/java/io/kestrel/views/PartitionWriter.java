@@ -107,7 +107,7 @@ final class PartitionWriter {
 
     private void requireRoom(int parked) {
         if (parked < view.onFailure().mostParked()) return;
-        throw new ViewException("the partition may park no more than "
+        throw new BlockedException("the partition may park no more than "
                 + view.onFailure().mostParked() + " events. Retry or discard those that are parked.");
     }
 }

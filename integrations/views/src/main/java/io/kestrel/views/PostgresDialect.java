@@ -16,13 +16,14 @@ final class PostgresDialect implements Dialect {
     private static final String COLUMNS_DIFFER = "42P16";
 
     @Override
-    public void label(Sql sql, String view, String instance) throws SQLException {
-        sql.query("SELECT set_config('application_name', ?, true)", row -> true, labelPrefix(view) + instance);
+    public void begin(Sql sql, String view, String instance) throws SQLException {
+        String settings = "SELECT set_config('application_name', ?, true), set_config('lock_timeout', '2s', true)";
+        sql.query(settings, row -> true, labelPrefix(view) + instance);
     }
 
     /**
      * An idle-in-transaction timeout would not do: a client that freezes while it sends a batch leaves its session active. A
-     * transaction is spared for a second, because an instance that is just starting has no lease yet.
+     * transaction is spared for a second, because its instance may have joined since the leases were read.
      */
     @Override
     public int endTransactionsExcept(Sql sql, String view, Set<String> liveInstances) throws SQLException {
@@ -45,10 +46,10 @@ final class PostgresDialect implements Dialect {
         return true;
     }
 
-    /** The timeout frees the lock if its holder freezes, even if no other instance of its view is running. */
+    /** The timeout frees the lock if its holder freezes. */
     @Override
     public void lockSchema(Sql sql) throws SQLException {
-        sql.execute("SET LOCAL idle_in_transaction_session_timeout = '10s'");
+        sql.execute("SET LOCAL idle_in_transaction_session_timeout = '5s'");
         sql.query("SELECT pg_advisory_xact_lock(?)", row -> true, SCHEMA_LOCK);
     }
 

@@ -45,6 +45,7 @@ public final class RunningView implements AutoCloseable {
     private final PositionWatcher watcher;
     private final ScheduledExecutorService timers;
     private volatile @Nullable String whyNotLive;
+    private volatile @Nullable Position headATickAgo;
 
     private RunningView(View view, KestrelClient client, DataSource source) throws Exception {
         this.view = view;
@@ -206,19 +207,27 @@ public final class RunningView implements AutoCloseable {
 
     private void switchOverIfDue() {
         ViewStatus status = monitor.status(Optional.empty());
-        boolean resumes = monitor.stage() == Stage.SWITCHING;
-        whyNotLive = null;
-        if (status.state() != ViewStatus.State.BUILDING || !(view.switchesByItself() || resumes)) return;
-        if (status.parked() > 0 && !resumes) {
-            whyNotLive = "It will not go live by itself while it has parked events. Retry or discard them.";
-            return;
+        // On a busy log no view is ever at the present head.
+        Position goal = headATickAgo;
+        headATickAgo = monitor.hearsTheCluster() ? status.head() : null;
+        whyNotLive = status.state() == ViewStatus.State.BUILDING && goal != null ? tryToGoLive(status, goal) : null;
+    }
+
+    /** Returns what prevents it, unless that is only a matter of catching up. */
+    private @Nullable String tryToGoLive(ViewStatus status, Position goal) {
+        if (monitor.stage() != Stage.SWITCHING) {
+            if (!view.switchesByItself()) return null;
+            if (status.parked() > 0)
+                return "It will not go live by itself while it has parked events. Retry or discard them.";
         }
-        if (!coordinator.ownsFirstPartition()) return;
+        if (!coordinator.ownsFirstPartition()) return null;
         try {
-            new SwitchOver(view, database).attempt(client.history().orElseThrow(), status.head(), false);
+            new SwitchOver(view, database).attempt(client.history().orElseThrow(), goal, false);
+            return null;
         } catch (Exception e) {
-            whyNotLive = "It could not go live: " + Failures.describe(e);
-            LOG.warn("{} could not go live, and will try again: {}", view, Failures.describe(e));
+            String why = "It could not go live: " + Failures.describe(e);
+            if (!why.equals(whyNotLive)) LOG.warn("{} will try to go live again", view, e);
+            return why;
         }
     }
 

@@ -4,8 +4,11 @@ import static io.kestrel.views.TestCluster.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.Position;
 import io.kestrel.postgres.PostgresServer;
 import io.kestrel.views.ViewStatus.State;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +45,33 @@ class PostgresViewTest extends ViewBehaviour {
                 .toList();
         starts.forEach(start -> started.add(start.join()));
         awaitRows(started.getFirst(), append("A:1"), "A:1");
+    }
+
+    @Test
+    void aVersionThatIsSlowToSetUpIsNotTakenForAFrozenInstance() throws Exception {
+        awaitRows(start(seats().onEvent(this::apply)), append("A:1"), "A:1");
+        RunningView rebuilt =
+                start(seats().version(2).setUp("SELECT pg_sleep(2)").onEvent(this::apply));
+        eventually().until(() -> rebuilt.status().state() == State.LIVE);
+    }
+
+    @Test
+    void aSuccessorWithOneConnectionStillEndsAFrozenTransaction() throws Exception {
+        View view = seats().onEvent(this::apply);
+        start(view).close();
+        try (TestDatabase small = TestDatabase.at(database.pool().getJdbcUrl());
+                Connection frozen = DriverManager.getConnection(database.pool().getJdbcUrl())) {
+            small.pool().setMaximumPoolSize(1);
+            small.select("SELECT 1");
+            Position last = append("A:1");
+            frozen.setAutoCommit(false);
+            new PostgresDialect().begin(new Sql(frozen), "seats", "frozen");
+            Checkpoints.of(view).lockAll(new Sql(frozen));
+
+            try (RunningView successor = view.start(cluster.client(), small.pool())) {
+                awaitRows(successor, last, "A:1");
+            }
+        }
     }
 
     @Test

@@ -241,6 +241,7 @@ abstract class ViewBehaviour {
 
         assertThat(view.discardParked(view.parked().getFirst().position())).isTrue();
         assertThat(view.await(last, PATIENCE)).isTrue();
+        assertThat(view.parked()).as("they only waited").allMatch(parked -> parked.failure() == null);
         assertThat(view.retryParked()).isEqualTo(2);
         assertThat(rows()).containsExactly("A:23", "B:4");
     }
@@ -308,6 +309,10 @@ abstract class ViewBehaviour {
             }
             return sold;
         });
+        // The head never stands still.
+        Thread otherTraffic = Thread.startVirtualThread(() -> {
+            while (selling.get()) cluster.append(List.of(Event.of("Other")));
+        });
         eventually().until(() -> rows().size() > 20);
 
         RunningView rebuilt = start(View.named("seats", Query.ofTypes(type))
@@ -323,6 +328,7 @@ abstract class ViewBehaviour {
                 }));
         eventually().until(() -> sales.isDone() || old.status().state() == State.RETIRED);
         selling.set(false);
+        otherTraffic.join();
 
         long sold = sales.join();
         assertThat(rebuilt.await(cluster.client().lastSeen(), PATIENCE)).isTrue();
