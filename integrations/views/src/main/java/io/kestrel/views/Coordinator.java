@@ -20,7 +20,7 @@ final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
     private final View view;
-    private final KestrelClient client;
+    private final SharedFeeds feeds;
     private final Database database;
     private final Leases leases;
     private final Runnable onCommit;
@@ -34,7 +34,7 @@ final class Coordinator {
 
     Coordinator(View view, KestrelClient client, Database database, Leases leases, Runnable onCommit) {
         this.view = view;
-        this.client = client;
+        this.feeds = new SharedFeeds(client, view.query());
         this.database = database;
         this.leases = leases;
         this.onCommit = onCommit;
@@ -119,7 +119,7 @@ final class Coordinator {
 
     private void start(int partition, UUID history) {
         PartitionWriter writer = new PartitionWriter(view, database, leases.instance(), partition, history);
-        PartitionWorker worker = new PartitionWorker(view, client, writer, partition, onCommit);
+        PartitionWorker worker = new PartitionWorker(view, feeds.newReader(), writer, partition, onCommit);
         workers.put(partition, worker);
         worker.start();
     }

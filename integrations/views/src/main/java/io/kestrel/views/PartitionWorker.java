@@ -2,8 +2,6 @@ package io.kestrel.views;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.kestrel.client.KestrelClient;
-import io.kestrel.client.Subscription;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
@@ -29,13 +27,12 @@ final class PartitionWorker {
     private static final Duration LONGEST_OUTAGE_PAUSE = Duration.ofSeconds(1);
 
     private final View view;
-    private final KestrelClient client;
+    private final SharedFeeds.Reader feed;
     private final PartitionWriter writer;
     private final int partition;
     private final Runnable onCommit;
     private final Thread thread;
     private final CountDownLatch stopped = new CountDownLatch(1);
-    private volatile @Nullable Subscription subscription;
     private volatile @Nullable String trouble;
 
     private Position position = Position.START;
@@ -43,9 +40,9 @@ final class PartitionWorker {
     private int eventFailures;
     private int outageFailures;
 
-    PartitionWorker(View view, KestrelClient client, PartitionWriter writer, int partition, Runnable onCommit) {
+    PartitionWorker(View view, SharedFeeds.Reader feed, PartitionWriter writer, int partition, Runnable onCommit) {
         this.view = view;
-        this.client = client;
+        this.feed = feed;
         this.writer = writer;
         this.partition = partition;
         this.onCommit = onCommit;
@@ -61,8 +58,7 @@ final class PartitionWorker {
     /** A transaction that is under way still ends as it would have. */
     void stop() {
         stopped.countDown();
-        Subscription current = subscription;
-        if (current != null) current.close();
+        feed.close();
     }
 
     boolean hasEnded() {
@@ -94,19 +90,23 @@ final class PartitionWorker {
     }
 
     private void follow() throws InterruptedException {
-        try (Subscription events = client.subscribe(view.query(), position)) {
-            subscription = events;
+        long enoughEvents = (long) view.batchSize() * view.partitioning().count();
+        try (feed) {
             while (!isStopped()) {
-                Delivery delivery = events.next();
-                if (!applyAll(ownEvents(delivery), delivery.through())) return;
+                List<Delivery> deliveries = feed.next(position, enoughEvents);
+                Position through = deliveries.get(deliveries.size() - 1).through();
+                if (!applyAll(ownEvents(deliveries), through)) return;
             }
         }
     }
 
-    private List<StoredEvent> ownEvents(Delivery delivery) {
+    private List<StoredEvent> ownEvents(List<Delivery> deliveries) {
         List<StoredEvent> own = new ArrayList<>();
-        for (StoredEvent event : delivery.events()) {
-            if (view.partitioning().partitionOf(event.event()) == partition) own.add(event);
+        for (Delivery delivery : deliveries) {
+            for (StoredEvent event : delivery.events()) {
+                boolean mine = view.partitioning().partitionOf(event.event()) == partition;
+                if (mine && event.position().isAfter(position)) own.add(event);
+            }
         }
         return Collections.unmodifiableList(own);
     }

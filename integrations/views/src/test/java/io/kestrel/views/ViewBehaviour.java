@@ -210,6 +210,30 @@ abstract class ViewBehaviour {
     }
 
     @Test
+    void aStoppedPartitionIsLeftBehindAndLaterSharesTheOthersSubscriptionAgain() throws Exception {
+        poison.add("1");
+        append("A:1");
+        RunningView view =
+                start(seats().partitionedBy("seat:", 2).onFailure(QUICK_STOP).onEvent((event, sql) -> {
+                    if (event.event().data().size() == 1) apply(event, sql);
+                }));
+        String megabyte = "x".repeat(1 << 20);
+        for (long sent = 0; sent < 2 * SharedFeeds.BUFFER_BYTES; sent += megabyte.length()) append("D:" + megabyte);
+        Position last = append("A:2", "D:3");
+        eventually().until(() -> rows().equals(List.of("D:3")));
+
+        poison.clear();
+        awaitRows(view, last, "A:12", "D:3");
+        eventually()
+                .until(() -> cluster.nodes()
+                                .leader()
+                                .http()
+                                .metric("kestrel_subscriptions")
+                                .orElse(0)
+                        == 1);
+    }
+
+    @Test
     void aParkedEventHoldsUpOnlyItsOwnTagEvenAfterARestart() throws Exception {
         poison.add("2");
         View parking = seats().partitionedBy("seat:", 1).onFailure(QUICK_PARK).onEvent(this::apply);
