@@ -63,6 +63,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 - [healing](healing.md): repair in place, entry by entry
 - [importing](importing.md): an import writes the log and the index once, and keeps no bookmark
 - [backup](backup.md): a backup is the committed batches, byte for byte
+- [archive](archive.md): a continuous backup that any voter may write, with no lock and no manifest
 
 ## Replication
 

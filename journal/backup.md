@@ -3,6 +3,8 @@
 Replicas guard against a lost machine, not against a lost site or an operator's mistake. The options below were weighed by
 argument, not by measurement.
 
+[The archive](archive.md) has since replaced the format below, which is still read.
+
 ## What a backup is made of
 
 | Way | For | Against |

@@ -154,3 +154,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A subscription that began beyond the head waited in silence, and would then have skipped the events up to its position. `ClientGuideTest.aSubscriptionBeyondTheHeadFails`
 - A `nextAsync` that was cancelled or timed out still took its delivery, whose events were then never shown. Found by reading. `SubscriptionTest.aWaitThatWasGivenUpLosesNoEvent`
 - Found by review, in read views: a version that was slow to set up was ended as frozen (`PostgresViewTest.aVersionThatIsSlowToSetUpIsNotTakenForAFrozenInstance`), and workers that waited for a frozen instance could hold the whole pool (`aSuccessorWithOneConnectionStillEndsAFrozenTransaction`).
+- A voter with smaller segments than the one that uploaded before it stored the same segment for ever, and the archive stopped growing. Found by reading. `ArchivedLogTest.aVoterWithSmallerSegmentsGoesOnFromALargePartialOne`
