@@ -7,7 +7,7 @@ A [backup](backup.md) was a command that somebody had to run. It was as large as
 
 ## The compressed form
 
-One 128 MiB segment of `bench onsale`, on one core. The sizes include a table row for each block. Level 3 gained at most 3%.
+One 128 MiB segment of `bench onsale`, on one core. The sizes include a table row for each block. Level 3 gained about 3% at best.
 
 | zstd level 1, block of | Times smaller | MB/s | One block, µs |
 |---|--:|--:|--:|
@@ -26,7 +26,7 @@ One 128 MiB segment of `bench onsale`, on one core. The sizes include a table ro
 | Batches, as in a backup | A node cannot catch up from them: it needs terms, memberships and barriers too. |
 | **Committed entries, laid out as a segment again** | Every voter makes the same bytes, and the existing copy takes them as they are. It costs a second pass, since the length must be known first. |
 
-A short lag and large objects pull apart. So what is new goes up as a partial segment, and again as part of a full one. That uploads most entries two or three times, and needs the right to delete.
+A short lag and large objects pull apart. So what is new goes up as a partial segment, and again as part of a full one. That uploads most entries two to four times, and needs the right to delete.
 Without it a year would leave six million objects. `kestrel backup` is given only batches, so it numbers them itself, and a cluster cannot continue its archive.
 
 ## Who writes it
