@@ -74,6 +74,12 @@ Then 8 million [imported](importing.md) events, which are 2,990 MB of log and 24
 So at this size the checkpoint saves next to nothing: fetching and checking it takes about as long as indexing does, while the index fits in memory. It is for logs whose index does not, where indexing
 slows down and a scan does not, and that has not been measured. A restore writes the log on one thread, at about 350 MB/s, which would be seven hours for 9 TB.
 
+## Evidence
+
+`ArchiveTest` runs against SeaweedFS, a faulty bucket and a folder. With the uploader made to take the end of its disk for the end of the committed log, its test of a leader that is left alone fails.
+Three fault runs with a read replica (`v3` before it compressed segments; 1, 3 and 2 minutes) broke no promise, while 88 calls to the bucket stalled, 477 failed and 1,374 were damaged.
+No planted bug shows yet that the fault run's two checks of the archive can fail.
+
 ## Wrong guesses
 
 - That of two segments which hold an entry, the one that goes further is the better. A voter with small segments then never saw its own full ones behind another voter's large partial one, and uploaded the
