@@ -77,7 +77,7 @@ slows down and a scan does not, and that has not been measured. A restore writes
 ## Evidence
 
 `ArchiveTest` runs against SeaweedFS, a faulty bucket and a folder. With the uploader made to take the end of its disk for the end of the committed log, its test of a leader that is left alone fails.
-Three fault runs with a read replica (`v3` before it compressed segments; 1, 3 and 2 minutes) broke no promise, while 88 calls to the bucket stalled, 477 failed and 1,374 were damaged.
+Four fault runs with a read replica (`v3`, the last one with compression; 1, 3, 2 and 1.5 minutes) broke no promise, while 121 calls to the bucket stalled, 560 failed and 1,575 were damaged.
 No planted bug shows yet that the fault run's two checks of the archive can fail.
 
 ## Wrong guesses
