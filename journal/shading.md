@@ -19,6 +19,10 @@ The JUnit node is shaded the same way, together with SLF4J. That is what silence
 JRaft keeps its package. Relocating it failed at once, because it builds class names from a binary descriptor.
 The test of the jar's contents proved its use within minutes, when the node gained an S3 library.
 
+On three cores the client's module takes 5 to 9 s to build and the node's 30 to 40 s, and the jars have 13 and 25 MB. The launcher's build, from an empty Maven repository,
+fetched neither Spring nor the shade plugin; it gained two of Jackson's modules, of 176 KB together. By hand, the guide's application also ran as an executable jar on Java 17,
+without Actuator, on both Boots and against three secured nodes.
+
 ## Subscriptions
 
 - **A slow `forEach`** held the event loop. It now runs on a shared pool. The benchmarks' subscribers ask for the loop, so they measure what they did before.
