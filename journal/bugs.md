@@ -155,3 +155,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A `nextAsync` that was cancelled or timed out still took its delivery, whose events were then never shown. Found by reading. `SubscriptionTest.aWaitThatWasGivenUpLosesNoEvent`
 - Found by review, in read views: a version that was slow to set up was ended as frozen (`PostgresViewTest.aVersionThatIsSlowToSetUpIsNotTakenForAFrozenInstance`), and workers that waited for a frozen instance could hold the whole pool (`aSuccessorWithOneConnectionStillEndsAFrozenTransaction`).
 - A voter with smaller segments than the one that uploaded before it stored the same segment for ever, and the archive stopped growing. Found by reading. `ArchivedLogTest.aVoterWithSmallerSegmentsGoesOnFromALargePartialOne`
+- When two instances of a view started together, one could claim a partition just after its rightful owner and then let go. On a quiet log the owner never noticed, so the status named the wrong owner and the next event waited for a new claim. `ViewBehaviour.aPartitionThatWasClaimedOnAStaleAssignmentIsTakenBackEvenOnAQuietLog`

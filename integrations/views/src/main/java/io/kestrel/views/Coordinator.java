@@ -55,6 +55,7 @@ final class Coordinator {
                 }
                 return leases.live(sql);
             });
+            stopWorkersThatWereFencedOff(database.autoCommitted(Checkpoints.of(view)::all));
             found = assign(leases.peers(live), history);
             database.autoCommitted(sql -> endTransactionsOfTheSilent(sql, live));
         } catch (Exception e) {
@@ -95,6 +96,14 @@ final class Coordinator {
             });
         } catch (Exception e) {
             LOG.warn("{} could not give up its lease, which will run out instead: {}", view, Failures.describe(e));
+        }
+    }
+
+    /** A worker would notice only at its next write. If the partition is still this instance's, a new one claims it back. */
+    private void stopWorkersThatWereFencedOff(List<Checkpoints.Row> checkpoints) {
+        for (Checkpoints.Row row : checkpoints) {
+            PartitionWorker worker = workers.get(row.partition());
+            if (worker != null && worker.hasClaimed() && !leases.instance().equals(row.owner())) worker.stop();
         }
     }
 

@@ -34,6 +34,7 @@ final class PartitionWorker {
     private final Thread thread;
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile @Nullable String trouble;
+    private volatile boolean hasClaimed;
 
     private Position position = Position.START;
     private int batchSize;
@@ -61,6 +62,10 @@ final class PartitionWorker {
         feed.close();
     }
 
+    boolean hasClaimed() {
+        return hasClaimed;
+    }
+
     boolean hasEnded() {
         return !thread.isAlive();
     }
@@ -80,6 +85,7 @@ final class PartitionWorker {
             Optional<Position> claimed = writer.claim();
             if (claimed.isEmpty()) return;
             position = claimed.get();
+            hasClaimed = true;
             LOG.info("{} takes partition {} after position {}", view, partition, position);
             follow();
         } catch (Exception e) {

@@ -147,6 +147,16 @@ abstract class ViewBehaviour {
     }
 
     @Test
+    void aPartitionThatWasClaimedOnAStaleAssignmentIsTakenBackEvenOnAQuietLog() throws Exception {
+        RunningView view = start(seats().onEvent(this::apply));
+        awaitRows(view, append("A:1"), "A:1");
+
+        database.execute("UPDATE kestrel_view_checkpoints SET owner_id = 'late'");
+        String owner = "SELECT owner_id FROM kestrel_view_checkpoints";
+        eventually().until(() -> database.select(owner).equals(List.of(view.instance())));
+    }
+
+    @Test
     void aWriterThatHasLostItsPartitionOrItsPlaceAppliesNothing() throws Exception {
         View view = seats().onEvent(this::apply);
         start(view).close();
@@ -361,6 +371,29 @@ abstract class ViewBehaviour {
         assertThat(rebuilt.dropRetired()).containsExactly(1);
         assertThatThrownBy(() -> database.select("SELECT seat FROM seats_v1")).hasCauseInstanceOf(SQLException.class);
         assertThat(start(old.view()).status().state()).isEqualTo(State.RETIRED);
+    }
+
+    @Test
+    void aVersionThatIsBehindTheLiveOneCannotGoLive() throws Exception {
+        RunningView old = start(seats().onEvent(this::apply));
+        poison.add("late");
+        View next = seats().version(2).switchOverManually().onEvent((event, sql) -> {
+            if (data(event).equals("2") && poison.contains("late")) throw new SQLException("busy", "40001");
+            apply(event, sql);
+        });
+        RunningView rebuilt = start(next);
+        Position recentHead = append("A:1");
+        eventually().until(() -> !recentHead.isAfter(rebuilt.status().position()));
+        awaitRows(old, append("A:2"), "A:12");
+
+        SwitchOver switchOver = new SwitchOver(next, new Database(database.pool(), "seats", "test"));
+        assertThat(switchOver.attempt(cluster.client().history().orElseThrow(), recentHead, true))
+                .isFalse();
+        awaitRows(old, append("A:3"), "A:123");
+
+        poison.clear();
+        assertThat(rebuilt.switchOver(PATIENCE)).isTrue();
+        assertThat(rows()).containsExactly("A:123");
     }
 
     @Test
