@@ -49,7 +49,8 @@ PostgreSQL and both instances shared six cores of a busy machine. Every audit pa
 |---|---|---|---|---|---|
 | A subscription for each partition | 57,861 | 201,231 | 0.29 | 19 and 93 ms | 4,252 |
 | Shared | 150,775 | 238,868 | 0.63 | 15 and 51 ms | 4,383 |
+| Shared, again, on a busier machine | 119,876 | 206,245 | 0.58 | 16 and 58 ms | 4,276 |
 
 With a subscription each, the nodes spent 29 s of processor time reading the log four times; shared, 8 s. Runs of 30 s had hidden that, at shares of 0.65 and 0.53.
-The target is still missed. The rebuild used about 70 s of processor time against 42 s for plain writes, on those six cores: 36 against 30 in PostgreSQL,
+The target is still missed. The better rebuild used about 70 s of processor time against 42 s for plain writes, on those six cores: 36 against 30 in PostgreSQL,
 8 in the new JVMs' compilers, 9 in the nodes and 4 in decoding. A filter by partition in the store would save half of the last two.
