@@ -9,6 +9,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** An operator's work on parked events. Any instance can do it, since it locks the partition's checkpoint as the owner does. */
@@ -16,21 +17,17 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
     /** Returns how many were applied. */
     int retryAll() throws Exception {
         Parking parking = new Parking(view);
+        List<ParkedEvent> listed = database.autoCommitted(parking::all);
         Set<String> stillHeldUp = new HashSet<>();
-        int applied = 0;
-        for (ParkedEvent parked : database.autoCommitted(parking::all)) {
-            if (stillHeldUp.contains(parked.tag())) continue;
-            StoredEvent event = read(parked.position());
-            try {
-                if (apply(parked, event)) applied++;
-            } catch (Exception failure) {
-                if (Failures.blame(failure) != Failures.Blame.EVENT) throw failure;
-                if (parked.tag() != null) stillHeldUp.add(parked.tag());
-                database.autoCommitted(sql -> {
-                    parking.recordFailure(sql, parked.position(), Failures.describe(failure));
-                    return true;
-                });
-            }
+        int applied = retryEach(listed, stillHeldUp);
+
+        // The owner has gone on parking events behind those. Left there, they would hold up a busy tag for ever.
+        Set<String> freed = new HashSet<>();
+        for (ParkedEvent parked : listed) {
+            if (parked.tag() != null && !stillHeldUp.contains(parked.tag())) freed.add(parked.tag());
+        }
+        for (ParkedEvent late : database.autoCommitted(parking::all)) {
+            if (freed.remove(late.tag())) applied += retryRestOfTag(late);
         }
         return applied;
     }
@@ -40,31 +37,73 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
         return database.autoCommitted(sql -> new Parking(view).remove(sql, position));
     }
 
-    /** Removing the row in the handler's transaction is what makes it apply once. */
-    private boolean apply(ParkedEvent parked, StoredEvent event) throws Exception {
+    /** Adds the tags of those that fail to {@code stillHeldUp}. */
+    private int retryEach(List<ParkedEvent> events, Set<String> stillHeldUp) throws Exception {
+        int applied = 0;
+        for (ParkedEvent parked : events) {
+            if (stillHeldUp.contains(parked.tag())) continue;
+            try {
+                applied += apply(parked.partition(), sql -> List.of(parked));
+            } catch (Exception failure) {
+                if (Failures.blame(failure) != Failures.Blame.EVENT) throw failure;
+                if (parked.tag() != null) stillHeldUp.add(parked.tag());
+                database.autoCommitted(sql -> {
+                    new Parking(view).recordFailure(sql, parked.position(), Failures.describe(failure));
+                    return true;
+                });
+            }
+        }
+        return applied;
+    }
+
+    /** Lists and applies them under one lock, so that the owner cannot add to them meanwhile. */
+    private int retryRestOfTag(ParkedEvent first) throws Exception {
+        Database.Work<List<ParkedEvent>> rest = sql -> new Parking(view)
+                .all(sql).stream()
+                        .filter(parked -> Objects.equals(parked.tag(), first.tag()))
+                        .toList();
+        try {
+            return apply(first.partition(), rest);
+        } catch (Exception failure) {
+            if (Failures.blame(failure) != Failures.Blame.EVENT) throw failure;
+            return retryEach(database.autoCommitted(rest), new HashSet<>());
+        }
+    }
+
+    /** Removing a row in the handler's transaction is what makes its event apply once. Returns how many it applied. */
+    private int apply(int partition, Database.Work<List<ParkedEvent>> which) throws Exception {
         return database.transaction(sql -> {
             Checkpoints.Row checkpoint = Checkpoints.of(view)
-                    .lock(sql, parked.partition())
+                    .lock(sql, partition)
                     .filter(row ->
                             client.history().filter(row::isOfAnotherHistoryThan).isEmpty())
                     .orElseThrow(() -> new BlockedException(view + " is retired, or belongs to another history"));
-            if (!new Parking(view).remove(sql, parked.position())) return false;
-            PartitionWriter.handle(view, sql, List.of(event));
+            int applied = 0;
+            for (ParkedEvent parked : which.run(sql)) {
+                if (!new Parking(view).remove(sql, parked.position())) continue;
+                PartitionWriter.handle(view, sql, List.of(read(parked.position())));
+                applied++;
+            }
             Checkpoints.of(view)
                     .advance(
                             sql,
-                            parked.partition(),
+                            partition,
                             checkpoint.position(),
                             client.history().orElseThrow());
-            return true;
+            return applied;
         });
     }
 
     private StoredEvent read(Position position) {
         Selection one = Selection.events(Query.ALL).startingAt(position).limit(1);
-        return client.read(Read.of(one).with(Consistency.atLeast(position)))
-                .first()
-                .events()
-                .get(0);
+        try {
+            return client.read(Read.of(one).with(Consistency.atLeast(position)))
+                    .first()
+                    .events()
+                    .get(0);
+        } catch (RuntimeException e) {
+            // Recorded as the event's own failure, it could get a good event discarded.
+            throw new BlockedException("Kestrel cannot be read: " + Failures.describe(e));
+        }
     }
 }

@@ -12,6 +12,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -261,6 +262,31 @@ abstract class ViewBehaviour {
         assertThat(view.retryParked()).isEqualTo(3);
         assertThat(view.retryParked()).isZero();
         awaitRows(view, append("A:6"), "A:12346", "B:15");
+    }
+
+    @Test
+    void aRetryFreesATagWhoseEventsKeepComing() throws Exception {
+        poison.add("1");
+        RunningView view =
+                start(seats().partitionedBy("seat:", 1).onFailure(QUICK_PARK).onEvent(this::apply));
+        awaitRows(view, append("A:1", "A:2"));
+        poison.clear();
+
+        // Between the retry's listing of the parked events and its first transaction, the owner parks one more.
+        AtomicInteger borrowed = new AtomicInteger();
+        Thread retrying = Thread.currentThread();
+        DataSource busy = (DataSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (_, method, arguments) -> {
+                    if (Thread.currentThread().equals(retrying) && borrowed.decrementAndGet() == 0)
+                        awaitRows(view, append("A:3"));
+                    return method.invoke(database.pool(), arguments);
+                });
+        var retry = new ParkedRetry(view.view(), cluster.client(), new Database(busy, "seats", view.instance()));
+        borrowed.set(2);
+
+        assertThat(retry.retryAll()).isEqualTo(3);
+        assertThat(view.parked()).isEmpty();
+        awaitRows(view, append("A:4"), "A:1234");
     }
 
     @Test
