@@ -6,10 +6,12 @@ from typing import Any
 from unittest.mock import Mock
 from uuid import UUID, uuid4
 
+import grpc
 import pytest
 from google.protobuf.message import Message
 
 import kestrel_client as k
+from kestrel_client import _subscription
 from kestrel_client._proto import admin_pb2
 from kestrel_client._proto import store_pb2 as pb
 from kestrel_client._steps import Receive, Setback, Sleep, Step, Subscribe
@@ -31,7 +33,7 @@ class Scripted(k.Client):
     """Gives these answers in turn. After the last, the client is closed, which is like running out of time."""
 
     def __init__(self, *answers: Message | Exception, token: Callable[[], str] | None = None) -> None:
-        super().__init__("n1:1", token=token)
+        super().__init__("n1:1", token=token, tls=grpc.ssl_channel_credentials())
         self.answers = list(answers)
         self.calls: list[Any] = []
 
@@ -152,3 +154,33 @@ def test_a_subscription_carries_on_with_a_new_token_but_not_without_one() -> Non
     assert (client.calls[1].request.after, dict(client.calls[1].metadata)["authorization"]) == (7, "Bearer new")
     with pytest.raises(k.Invalid):
         next(deliveries)
+
+
+def test_a_subscription_cannot_begin_beyond_the_head() -> None:
+    with pytest.raises(k.Invalid) as raised:
+        next(Scripted(LOST, pb.ReadResult(head=9), pb.Delivery(through=10)).deliveries(after=10))
+    assert raised.value.kind == "BEYOND_HEAD"
+    assert next(Scripted(pb.ReadResult(head=9), pb.Delivery(through=10)).deliveries(after=9)).through == 10
+
+
+def test_a_subscription_that_no_node_serves_says_so_once(
+    caplog: pytest.LogCaptureFixture, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_subscription, "_WARN_AFTER_SECONDS", 0)
+    assert next(Scripted(LOST, LOST, pb.Delivery(through=7)).deliveries()).through == 7
+    assert caplog.text.count("the connection broke") == 1
+
+
+def test_a_decision_whose_event_has_its_id_as_text_knows_its_own_sale() -> None:
+    event_id = str(uuid4())
+    own = pb.StoredEvent(position=5, event=pb.Event(type="SeatSold", id=event_id))
+    lookup = pb.KeyLookup(head=5, committed=COMMITTED.committed)
+    client = Scripted(invalid("KEY_REUSED"), lookup, pb.ReadResult(head=5, matches=[pb.Matches(events=[own])]))
+    assert client.decide([], lambda _: k.Event("SeatSold", id=event_id), key="order").duplicate
+
+
+def test_a_token_without_tls_and_tags_in_a_mapping_are_refused() -> None:
+    with pytest.raises(ValueError, match="in the clear"):
+        k.Client("n1:1", token="secret")
+    with pytest.raises(TypeError):
+        k.Event("SeatSold", {"seat": "A1"})

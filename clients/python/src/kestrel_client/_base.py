@@ -46,11 +46,13 @@ class BaseClient(Generic[ChannelT]):
             addresses: The `host:port` of one or more nodes. The client finds the rest.
             timeout: How many seconds a call may take, retries included, unless it has a timeout of its own.
             history: Accept only this history, to which stored positions belong. Otherwise the first heard is pinned.
-            token: A token, or a quick function that gives the current one.
+            token: A token, or a quick function that gives the current one. It needs `tls`.
             tls: The PEM file of the only certificate authority to trust, or any credentials of gRPC.
         """
         if not all(isinstance(address, str) for address in addresses):
             raise TypeError("give each address as an argument of its own: Client(*addresses)")
+        if token is not None and tls is None:
+            raise ValueError("the token would cross the network in the clear; give tls too")
         self._cluster = Cluster(addresses, UUID(history) if isinstance(history, str) else history, token)
         self._timeout = timeout
         if isinstance(tls, str | os.PathLike):

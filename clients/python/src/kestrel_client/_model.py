@@ -17,6 +17,8 @@ def new_key() -> str:
 
 
 def _names(names: str | Iterable[str]) -> tuple[str, ...]:
+    if isinstance(names, Mapping):
+        raise TypeError('give strings such as "seat:A1", and not a mapping, whose values would be dropped')
     # A string is an iterable of strings too. Split into letters, it would make a condition that guards nothing.
     return (names,) if isinstance(names, str) else tuple(names)
 
@@ -37,10 +39,11 @@ class Event:
         tags: str | Iterable[str] = (),
         data: bytes | str = b"",
         *,
-        id: UUID | None = None,
+        id: UUID | str | None = None,
         metadata: Mapping[str, str] | None = None,
     ) -> None:
         data = data.encode() if isinstance(data, str) else data
+        id = UUID(id) if isinstance(id, str) else id
         vars(self).update(type=type, tags=_names(tags), data=data, id=id, metadata=dict(metadata or {}))
 
 
@@ -105,7 +108,7 @@ class Committed:
 
 @dataclass(frozen=True)
 class ReadResult:
-    """Events as of `head`. If the read's limit has `truncated` them, `head` is no safe `after` for a condition."""
+    """Events as of `head`. If `truncated`, it is a safe `after` only if the rest cannot change the decision."""
 
     events: list[StoredEvent]
     head: int

@@ -1,5 +1,6 @@
 """Follows the log, and moves to another node whenever its own fails."""
 
+import logging
 import math
 import time
 from contextlib import suppress
@@ -16,6 +17,11 @@ from ._steps import Budget, Metadata, Receive, Setback, Steps, Subscribe
 _PATIENCE_SECONDS = 2.0
 _MOST_PATIENCE_SECONDS = 30.0
 _ASK_FOR_HEAD_SECONDS = 1.0
+# Longer than a move to another node takes, so that an ordinary failover is not reported.
+_WARN_AFTER_SECONDS = 3.0
+_WARN_EVERY_SECONDS = 30.0
+
+_LOG = logging.getLogger("kestrel_client")
 
 
 class Subscription:
@@ -33,6 +39,7 @@ class Subscription:
     def next(self) -> Steps[Delivery | None]:
         """Waits through any outage. Returns None once the client is closed."""
         pauses = Budget(math.inf)
+        warn_at = time.monotonic() + _WARN_AFTER_SECONDS
         while not self._cluster.closed:
             try:
                 if self._stream is None:
@@ -44,6 +51,9 @@ class Subscription:
                 if time.monotonic() - self._waiting_since > self._patience / 2:
                     self._patience = min(2 * self._patience, _MOST_PATIENCE_SECONDS)
                 self.close()
+                if time.monotonic() >= warn_at and not self._cluster.closed:
+                    warn_at = time.monotonic() + _WARN_EVERY_SECONDS
+                    _LOG.warning("No node is serving a subscription, which keeps trying. The last failure: %s", setback)
                 yield pauses.pause(setback.retry_after)
             except Invalid as invalid:
                 # A token that was good when the stream began may have been replaced since.
@@ -61,11 +71,24 @@ class Subscription:
 
     def _open(self) -> Steps[None]:
         self._note_progress()
+        yield from self._require_position_in_log()
         self._address = yield from self._cluster.choose(Budget(math.inf, patience=self._patience))
         self._metadata = self._cluster.metadata()
         request = pb.SubscribeRequest(query=self._query, after=self._through)
         self._stream = yield Subscribe(self._address, request, self._metadata)
         self._note_progress()
+
+    def _require_position_in_log(self) -> Steps[None]:
+        """A node cannot tell a position that does not exist from one that it has yet to reach. A fresh read can."""
+        if self._through <= self._cluster.last_seen:
+            return
+        try:
+            head = (yield from _calls.select(self._cluster, [], None, Budget(self._patience))).head
+        except Refused as refused:
+            raise Setback(str(refused)) from refused
+        if self._through > head:
+            message = f"is {self._through}, but the log ends at {head}, so the events between would be skipped"
+            raise Invalid("BEYOND_HEAD", "after", message)
 
     def _receive(self) -> Steps[Delivery]:
         message = pb.Delivery.FromString((yield Receive(self._stream, self._patience)))
