@@ -156,3 +156,6 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Found by review, in read views: a version that was slow to set up was ended as frozen (`PostgresViewTest.aVersionThatIsSlowToSetUpIsNotTakenForAFrozenInstance`), and workers that waited for a frozen instance could hold the whole pool (`aSuccessorWithOneConnectionStillEndsAFrozenTransaction`).
 - A voter with smaller segments than the one that uploaded before it stored the same segment for ever, and the archive stopped growing. Found by reading. `ArchivedLogTest.aVoterWithSmallerSegmentsGoesOnFromALargePartialOne`
 - When two instances of a view started together, one could claim a partition just after its rightful owner and then let go. On a quiet log the owner never noticed, so the status named the wrong owner and the next event waited for a new claim. `ViewBehaviour.aPartitionThatWasClaimedOnAStaleAssignmentIsTakenBackEvenOnAQuietLog`
+- `retryParked` never freed a busy tag: the events that were parked while it ran stayed, and held up all later ones. Found by review. `ViewBehaviour.aRetryFreesATagWhoseEventsKeepComing`
+- Found by review, in the Python client: a subscription beyond the head or to a dead address was silent, a token went out without TLS, tags in a mapping lost their values, and a decision whose event had its id as text did not know its own sale. The last four tests of `test_retries.py`
+- The tests in a browser were skipped even in CI, and `./kestrel test` gave no reason for skipping those, or the ones on PostgreSQL and S3. Found by review. `SkipsTest`

@@ -1,7 +1,5 @@
 package io.kestrel.cli.process;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,9 +28,11 @@ final class Browser implements AutoCloseable {
                 .map(folder -> Path.of(folder, "chromedriver"))
                 .filter(Files::isExecutable)
                 .findFirst();
-        assumeTrue(
-                installed.isPresent(),
-                "The console is tested in a real browser, and there is no chromedriver on the PATH. Try 'apt install chromium chromium-driver'.");
+        if (installed.isEmpty()) {
+            Skips.HERE.forLackOf(
+                    "browser",
+                    "Nothing was tested in a browser, because there is no chromedriver on the PATH. Try 'apt install chromium chromium-driver'.");
+        }
         var options = new ChromeOptions()
                 .addArguments(
                         "--headless",

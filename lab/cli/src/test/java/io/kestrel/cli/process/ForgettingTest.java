@@ -2,7 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.kestrel.cli.local.ClusterOptions;
@@ -42,7 +41,7 @@ class ForgettingTest extends RealProcessTest {
 
     @BeforeEach
     void startANodeAndADatabase() {
-        PostgresServer.reasonToSkip().ifPresent(reason -> abort(reason));
+        Skips.HERE.unlessThereIsPostgres();
         postgres = closedAfterwards(PostgresServer.start());
         keyDatabase = pool(postgres.newDatabase());
         start(1);

@@ -2,7 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -194,7 +193,7 @@ class TicketsAppTest extends RealProcessTest {
     }
 
     private String newPostgresDatabase() {
-        PostgresServer.reasonToSkip().ifPresent(reason -> abort(reason));
+        Skips.HERE.unlessThereIsPostgres();
         return closedAfterwards(PostgresServer.start()).newDatabase();
     }
 

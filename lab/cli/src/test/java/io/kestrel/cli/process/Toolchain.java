@@ -1,7 +1,5 @@
 package io.kestrel.cli.process;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,9 +8,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs the tools of another language for a test. */
 final class Toolchain {
-    /** {@code ./kestrel test} ends by printing the files here. */
-    private static final Path SKIPPED = Path.of("target/skipped");
-
     private Toolchain() {}
 
     /** Fetches what a test needs. If that fails, the test is skipped with the reason, except in CI, where it fails. */
@@ -20,15 +15,9 @@ final class Toolchain {
         try {
             run(folder, command);
         } catch (AssertionError | UncheckedIOException failure) {
-            if (System.getenv("CI") != null) throw failure;
             String name = folder.toAbsolutePath().normalize().getFileName().toString();
-            String reason = "The %s client was not tested at all, because %s%n".formatted(name, failure.getMessage());
-            try {
-                Files.writeString(Files.createDirectories(SKIPPED).resolve(name + ".txt"), reason);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            abort(reason);
+            Skips.HERE.forLackOf(
+                    name, "The %s client was not tested at all, because %s".formatted(name, failure.getMessage()));
         }
     }
 
