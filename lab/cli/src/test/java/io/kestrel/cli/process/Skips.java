@@ -14,14 +14,14 @@ record Skips(Path folder, boolean inCi) {
     static final Skips HERE = new Skips(Path.of("target/skipped"), System.getenv("CI") != null);
 
     /** Never returns. Tests that lack the same tool leave one reason between them. */
-    <T> T forLackOf(String tool, String reason) {
+    void forLackOf(String tool, String reason) {
         if (inCi) throw new AssertionError("In CI nothing is skipped. " + reason);
         try {
             Files.writeString(Files.createDirectories(folder).resolve(tool + ".txt"), reason + "\n");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return abort(reason);
+        abort(reason);
     }
 
     void unlessThereIsPostgres() {
