@@ -133,7 +133,7 @@ final class NodeRuntime implements AutoCloseable {
         Archiver archiver = null;
         if (config.archive() instanceof ArchiveOptions options) {
             archive = own(options.location().open());
-            if (!follows) archiver = own(new Archiver(config, options, archive, state, consensus));
+            if (!follows) archiver = own(new Archiver(config, options, archive, state, consensus, readIndex));
         }
         FileCatchUp fileCatchUp = own(new FileCatchUp(
                 config,

@@ -11,6 +11,7 @@ import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
@@ -251,6 +252,28 @@ class ArchiveTest extends RealProcessTest {
         assertThat(client().admin().rules()).isEmpty();
         assertThat(committed(client().append(sale("A1", "ada"))).first().value())
                 .isEqualTo(mistake);
+    }
+
+    @Test
+    void aClusterThatHasFallenBehindItsArchiveSaysSo() throws IOException {
+        start(archivingTo(dir.resolve("archive").toString(), options(1)));
+        LocalNode node = cluster.leader();
+        node.stop();
+        Path snapshot = dir.resolve("snapshot");
+        Folders.copy(node.dataDir(), snapshot);
+        node.start();
+        node.awaitReady();
+        fill(2_000);
+        awaitArchived();
+        node.stop();
+
+        node.wipe();
+        Folders.copy(snapshot, node.dataDir());
+        node.start();
+        node.awaitReady();
+        committed(client().append(sale("A1", "ada")));
+
+        awaitWarning(node, "It reaches position 2000, but this cluster only");
     }
 
     @Test

@@ -1,6 +1,11 @@
 package io.kestrel.node.archive;
 
 import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveException;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.read.FreshHead;
+import io.kestrel.node.read.ReadIndex;
+import java.util.concurrent.TimeUnit;
 import io.kestrel.archive.ArchivedSegment;
 import io.kestrel.archive.CommittedEntries;
 import io.kestrel.archive.LogUploader;
@@ -33,11 +38,14 @@ public final class Archiver implements AutoCloseable {
     /** Enough for a read of the log to end. A call to the archive is not waited for, and does no harm if it ends later. */
     static final Duration TIME_TO_STOP = Duration.ofMillis(100);
 
+    private static final Duration TIME_FOR_A_FRESH_HEAD = Duration.ofSeconds(1);
+
     private final NodeConfig config;
     private final ArchiveOptions options;
     private final ObjectStore store;
     private final LocalState state;
     private final Consensus consensus;
+    private final ReadIndex readIndex;
     private final ArchiveHealth health;
     private final UploadDuty duty;
     private final CheckpointUploader checkpoints;
@@ -53,12 +61,13 @@ public final class Archiver implements AutoCloseable {
     private @Nullable Fingerprint end;
 
     public Archiver(
-            NodeConfig config, ArchiveOptions options, ObjectStore store, LocalState state, Consensus consensus) {
+            NodeConfig config, ArchiveOptions options, ObjectStore store, LocalState state, Consensus consensus, ReadIndex readIndex) {
         this.config = config;
         this.options = options;
         this.store = store;
         this.state = state;
         this.consensus = consensus;
+        this.readIndex = readIndex;
         health = new ArchiveHealth(options, config.clock(), state.applied()::head);
         duty = new UploadDuty(options.interval());
         checkpoints = new CheckpointUploader(config, options, state, health, () -> archive);
@@ -134,7 +143,26 @@ public final class Archiver implements AutoCloseable {
                 throw new IOException("it does not list a segment that it has just accepted");
             reached = listed;
         }
+        if (reached.index() > consensus.durableIndex()) requireNotAheadOfTheCluster(reached.chain());
         end = reached;
+    }
+
+    /**
+     * An archive that is ahead of this voter usually means that the voter lags. If it is ahead of a fresh head too, the cluster has
+     * lost its end, and the archive would pass for current while nothing new went into it.
+     */
+    private void requireNotAheadOfTheCluster(ChainHead archived) {
+        long head = readIndex
+                .get(Caller.within(0, TIME_FOR_A_FRESH_HEAD))
+                .thenApply(FreshHead::position)
+                .exceptionally(_ -> Long.MAX_VALUE)
+                .completeOnTimeout(Long.MAX_VALUE, TIME_FOR_A_FRESH_HEAD.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        if (archived.position() <= head) return;
+        throw new ArchiveException(
+                ("It reaches position %d, but this cluster only %d. The cluster has lost data that the archive still has. "
+                                + "Restore from it, or keep it and choose another folder or prefix.")
+                        .formatted(archived.position(), head));
     }
 
     private void report(ChainHead archived) {
