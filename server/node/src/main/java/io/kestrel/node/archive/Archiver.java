@@ -2,10 +2,6 @@ package io.kestrel.node.archive;
 
 import io.kestrel.archive.Archive;
 import io.kestrel.archive.ArchiveException;
-import io.kestrel.node.api.Caller;
-import io.kestrel.node.read.FreshHead;
-import io.kestrel.node.read.ReadIndex;
-import java.util.concurrent.TimeUnit;
 import io.kestrel.archive.ArchivedSegment;
 import io.kestrel.archive.CommittedEntries;
 import io.kestrel.archive.LogUploader;
@@ -16,8 +12,11 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.read.FreshHead;
+import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
@@ -25,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,12 @@ public final class Archiver implements AutoCloseable {
     private @Nullable Fingerprint end;
 
     public Archiver(
-            NodeConfig config, ArchiveOptions options, ObjectStore store, LocalState state, Consensus consensus, ReadIndex readIndex) {
+            NodeConfig config,
+            ArchiveOptions options,
+            ObjectStore store,
+            LocalState state,
+            Consensus consensus,
+            ReadIndex readIndex) {
         this.config = config;
         this.options = options;
         this.store = store;
