@@ -29,7 +29,7 @@ public final class ArchiveReader {
     private Fingerprint reached;
     private boolean hasListedAll;
     private int listingsWithoutProgress;
-    /** The highest entry that any listing has shown to be within reach. */
+    /** The highest entry that the mark of the end, or any listing, has shown to be within reach. */
     private long promisedIndex;
 
     /** Of the first segment ahead. */
@@ -75,11 +75,13 @@ public final class ArchiveReader {
     private @Nullable ArchivedSegment nextSegment() throws IOException {
         while (ahead.isEmpty() && !hasListedAll) {
             if (++listingsWithoutProgress > MOST_LISTINGS_WITHOUT_PROGRESS) throw damaged("a segment is missing");
+            // The mark is read first, because a writer sets it last.
+            if (promisedIndex == 0) promisedIndex = log.markedEnd();
             ArchivedLog.Listing listing = log.after(reached.index());
             ahead.addAll(listing.chain());
             long end = (ahead.isEmpty() ? reached : ahead.getLast().last()).index();
             promisedIndex = Math.max(promisedIndex, end);
-            hasListedAll = !listing.hasMore() && !listing.hasGap() && end == promisedIndex && !log.isMarkedBeyond(end);
+            hasListedAll = !listing.hasMore() && !listing.hasGap() && end == promisedIndex;
         }
         return ahead.peekFirst();
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The segments of an archive. They may overlap, and the log reaches as far as they leave no gap. */
 public final class ArchivedLog {
@@ -81,13 +82,32 @@ public final class ArchivedLog {
         segments.delete(superseded.name());
     }
 
-    /** Notes that the log has reached this entry, so that a copy which lacks its last segments is not taken for whole. */
-    public void markEnd(long index) throws IOException {
-        ends.put(CheckedName.of(CheckedName.padded(index)), ByteSource.of(new byte[0]), 0);
+    /**
+     * Notes that the log has reached this entry, so that a copy which lacks its last segments is not taken for whole. Only lower
+     * marks are deleted, so the highest outlives any number of writers.
+     */
+    void markEnd(long index) throws IOException {
+        ends.put(nameOfMark(index), ByteSource.of(new byte[0]), 0);
+        for (long mark : marks()) {
+            if (mark < index) ends.delete(nameOfMark(mark));
+        }
     }
 
-    boolean isMarkedBeyond(long index) throws IOException {
-        return !ends.list(CheckedName.padded(index + 1), name -> CheckedName.fieldsOf(name, 1), _ -> true)
-                .isEmpty();
+    /** 0 if no end has been marked. */
+    long markedEnd() throws IOException {
+        List<Long> marks = marks();
+        return marks.isEmpty() ? 0 : marks.getLast();
+    }
+
+    private List<Long> marks() throws IOException {
+        return ends.list(ArchivedLog::parseMark);
+    }
+
+    private static String nameOfMark(long index) {
+        return CheckedName.of(CheckedName.padded(index));
+    }
+
+    private static @Nullable Long parseMark(String name) {
+        return CheckedName.fieldsOf(name, 1) instanceof String[] fields ? Long.valueOf(fields[0]) : null;
     }
 }

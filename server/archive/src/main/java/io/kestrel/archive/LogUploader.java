@@ -77,6 +77,11 @@ public final class LogUploader {
         return next;
     }
 
+    /** Marks what {@link #findEnd} has just found as the archive's end. */
+    public void markEnd() throws IOException {
+        archived.markEnd(end().index());
+    }
+
     private void extend(ArchivedSegment segment) {
         if (segment.isFull()) {
             partial.clear();

@@ -142,6 +142,15 @@ class ArchivedLogTest {
     }
 
     @Test
+    void onlyTheHighestMarkOfTheEndIsKept() throws IOException {
+        for (long index : new long[] {7, 12, 9, 10}) archived().markEnd(index);
+        assertThat(archived().markedEnd()).isEqualTo(12);
+
+        archived().markEnd(13);
+        assertThat(store.keysWith("/ends/")).hasSize(1);
+    }
+
+    @Test
     void aDamagedByteIsRefused() throws IOException {
         catchUp(new LogUploader(archived(), log, 2_000), 30);
         byte[] bytes = store.objects.lastEntry().getValue();

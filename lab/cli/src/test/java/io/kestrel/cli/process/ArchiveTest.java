@@ -277,6 +277,26 @@ class ArchiveTest extends RealProcessTest {
     }
 
     @Test
+    void aCopyOfAnArchiveThatLacksItsLastSegmentsIsNotTakenForWhole() throws IOException {
+        Path place = dir.resolve("archive");
+        start(archivingTo(place.toString(), options(1)));
+        fill(10_000);
+        awaitArchived();
+        await("the end to be marked", () -> !filesIn(place, "/ends/0").isEmpty());
+        cluster.killAll();
+        for (Path segment : filesIn(place, "/log/0")) Files.delete(segment);
+
+        for (CommandRun run : List.of(
+                CommandRun.of("backup", place.toString(), "--check"),
+                CommandRun.of(
+                        "restore",
+                        place.toString(),
+                        "--data",
+                        dir.resolve("restored").toString())))
+            assertThat(run.endedWith(ExitCode.FAILED).err()).contains("a segment is missing");
+    }
+
+    @Test
     void aCheckpointThatLacksOneSeatIsNotRestored() {
         String place = dir.resolve("archive").toString();
         start(options(1).customise(spec -> spec.plusArguments("--index-memory-mib", "1")));
@@ -377,6 +397,14 @@ class ArchiveTest extends RealProcessTest {
         return options.customise(spec -> spec.plusJvmFlags(TestCredentials.jvmFlags())
                 .plusArguments("--archive", place, "--archive-interval-ms", "200", "--archive-checkpoint-seconds", "1")
                 .plusArguments("--segment-mib", "1", "--index-memory-mib", "1"));
+    }
+
+    private static List<Path> filesIn(Path place, String partOfPath) {
+        try (Stream<Path> files = Files.walk(place)) {
+            return files.filter(file -> file.toString().contains(partOfPath)).toList();
+        } catch (IOException | UncheckedIOException deletedMeanwhile) {
+            return List.of();
+        }
     }
 
     private static Append hold(String seat) {

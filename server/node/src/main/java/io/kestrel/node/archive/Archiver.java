@@ -136,6 +136,7 @@ public final class Archiver implements AutoCloseable {
     private void catchUp(LogUploader log) throws IOException {
         long committed = consensus.durableIndex();
         Fingerprint reached = end == null || end.index() < committed ? log.findEnd() : end;
+        long found = reached.index();
         while (true) {
             report(reached.chain());
             int rank = UploadDuty.rankOf(config.id(), consensus.members(), consensus.leader());
@@ -148,6 +149,7 @@ public final class Archiver implements AutoCloseable {
                 throw new IOException("it does not list a segment that it has just accepted");
             reached = listed;
         }
+        if (reached.index() > found) log.markEnd();
         if (reached.index() > consensus.durableIndex()) requireNotAheadOfTheCluster(reached.chain());
         end = reached;
     }
