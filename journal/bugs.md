@@ -159,3 +159,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - `retryParked` never freed a busy tag: the events that were parked while it ran stayed, and held up all later ones. Found by review. `ViewBehaviour.aRetryFreesATagWhoseEventsKeepComing`
 - Found by review, in the Python client: a subscription beyond the head or to a dead address was silent, a token went out without TLS, tags in a mapping lost their values, and a decision whose event had its id as text did not know its own sale. The last four tests of `test_retries.py`
 - The tests in a browser were skipped even in CI, and `./kestrel test` gave no reason for skipping those, or the ones on PostgreSQL and S3. Found by review. `SkipsTest`
+- A cluster whose disks had all been rolled back took its archive, which was ahead, for current: it showed no lag and uploaded nothing until it had passed the archive's end. Found by review. `ArchiveTest.aClusterThatHasFallenBehindItsArchiveSaysSo`
+- A copy of a cluster's archive that lacked its newest segments passed `--check`, and restored 1,431,786 of 1,500,001 events with no warning. Only `kestrel backup` marked its end. The mark costs three more calls an interval. Found by review. `ArchiveTest.aCopyOfAnArchiveThatLacksItsLastSegmentsIsNotTakenForWhole`
