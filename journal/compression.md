@@ -89,3 +89,11 @@ With no pauses, compressing and checking ran at 179 MB/s, and took 4.6 s of a co
 | The check of the draft | Two of `CompressedSegmentTest`. The simulation did not notice, since a peer repairs whatever was damaged. |
 | The sync of the plain draft | Both |
 | Making the last segment plain at a start | `LogSimulationTest` |
+
+`torture` passed with seed 993937389 (2.5 minutes of damage, full disks and power cuts, two of them during a compression) and with seed 732170333 (4 minutes of all faults, with two read replicas).
+
+## A wrong guess
+
+Looking at the segments once a minute seemed often enough. On a volume with 161 MB free, `bench onsale --scale 0.02` filled it between two looks, and 9,405 calls got no answer.
+Now the thread that samples the free space wakes the compression when less than a tenth is left. The same run then compressed 11 segments under load, and answered every call.
+This was checked by hand, and no automatic test covers it.

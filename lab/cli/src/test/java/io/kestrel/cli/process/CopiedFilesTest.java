@@ -370,8 +370,9 @@ class CopiedFilesTest extends RealProcessTest {
         Files.write(file, bytes, StandardOpenOption.WRITE);
     }
 
+    /** These tests edit plain segments, which a node on a nearly full disk would compress at once. */
     private void startWithManySegments(ClusterOptions options) {
-        start(options.customise(spec -> behindAProxy(spec).plusArguments("--segment-mib", "1")));
+        start(options.customise(spec -> behindAProxy(spec).plusArguments("--segment-mib", "1", "--no-compression")));
     }
 
     /** Appends enough for a copy to be worth while, in many entries. Returns about how many bytes that takes. */

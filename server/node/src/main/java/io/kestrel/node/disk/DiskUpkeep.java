@@ -73,6 +73,7 @@ public final class DiskUpkeep implements AutoCloseable {
         try {
             FileStore volume = Files.getFileStore(logFolder);
             forecast.add(System.nanoTime(), volume.getUsableSpace(), volume.getTotalSpace());
+            if (forecast.isShortOfSpace()) compressing.wake();
         } catch (IOException e) {
             LOG.debug("Cannot tell how much room {} has", logFolder, e);
         }
