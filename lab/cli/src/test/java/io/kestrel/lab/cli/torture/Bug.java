@@ -34,8 +34,8 @@ enum Bug {
             Fault.LEADER_ISOLATED, Promise.FRESH_IS_FRESH, new Replaced("node.read.ReadIndex", "get", "anyHeadWillDo")),
     SUBSCRIPTION_SKIPS(
             Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.Subscriptions", "deliver")),
-    /** A client's own deadline would hide this over gRPC. */
-    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.call.Call", "commit"));
+    /** A client's own deadline would hide this over gRPC, and the longer timeout of an append with no key would too. */
+    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.http.StoreRoutes", "group"));
 
     /** What is done to a method of the store. Types are named from {@code io.kestrel} down. */
     sealed interface Change {

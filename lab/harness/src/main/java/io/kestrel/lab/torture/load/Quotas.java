@@ -87,6 +87,21 @@ final class Quotas {
         else sendAMalformedLimit(dice);
     }
 
+    /** Twice as many buyers as a new tag has room for, all at once, so that only the window can keep its limit. */
+    void rushALimit(Dice dice) {
+        String tag = words.unique(limited);
+        Stream.generate(dice::split)
+                .limit(8)
+                .map(own -> CompletableFuture.runAsync(
+                        () -> send(
+                                words.append(own, List.of(words.event(own, "Sold", List.of(tag))))
+                                        .within(limitOn(tag, 4, own)),
+                                own),
+                        Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
     /** One or two tags, of which some have limits, some rules and some both. A few have a condition too. */
     private Append anyAppend(Dice dice) {
         List<String> tags = dice

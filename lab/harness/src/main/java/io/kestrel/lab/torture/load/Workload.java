@@ -30,6 +30,8 @@ public final class Workload implements AutoCloseable {
     /** Beyond this many errands a second, more varied ones would only conflict; the rest are plain purchases. */
     private static final int MOST_VARIED_RATE = 1_500;
 
+    private static final int RUSHES_PER_SECOND = 2;
+
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /**
@@ -94,6 +96,7 @@ public final class Workload implements AutoCloseable {
         var quotas = new Quotas(doors, calls, words, readers, history);
         pace(varied / 4, quotas::anyErrand);
         quotas.admins(() -> running, dice).forEach(admin -> spawn(errandsUnderWay, admin));
+        if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
     }
 
     public boolean hasLimits() {
