@@ -15,8 +15,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Faults of processes, power, disks and clocks. */
-record MachineFaults(HistoryWriter history, Dice dice) {
+/**
+ * Faults of processes, power, disks and clocks.
+ *
+ * @param beforePowerCut waits for the moment at which to cut
+ */
+record MachineFaults(HistoryWriter history, Dice dice, Runnable beforePowerCut) {
     private static final Duration TIME_TO_BITE = Duration.ofSeconds(4);
     private static final Duration TIME_TO_STOP = Duration.ofSeconds(30);
 
@@ -42,6 +46,7 @@ record MachineFaults(HistoryWriter history, Dice dice) {
     Strike cutPower(List<Machine> victims, boolean tearing) {
         Strike slow = slowDisk(victims, dice.between(20, 150));
         dice.pause(300, 800);
+        beforePowerCut.run();
         onAllAtOnce(victims, Machine::kill);
         slow.heal().run();
         int unsynced = 0;

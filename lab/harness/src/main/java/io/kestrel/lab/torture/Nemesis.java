@@ -56,7 +56,8 @@ final class Nemesis {
         schedule = new Schedule(faults, dice);
         choice = new Victims(rig, dice);
         network = new NetworkFaults(rig, dice);
-        machines = new MachineFaults(history, dice);
+        machines =
+                new MachineFaults(history, dice, edition.includes(Edition.V3) ? workload::awaitNextCommit : () -> {});
         damage = new Damage(history, dice);
         operator = new Operator(workload, streams.operator());
         expect = new Expectations(rig, workload, history, streams.expectations());

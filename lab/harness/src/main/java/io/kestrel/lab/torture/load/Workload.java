@@ -119,6 +119,13 @@ public final class Workload implements AutoCloseable {
         return calls.commits();
     }
 
+    /** Returns just after an acknowledgement, when one given too early would be lost, or after a second with none. */
+    public void awaitNextCommit() {
+        long before = commits();
+        long deadline = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+        while (commits() == before && System.nanoTime() - deadline < 0) LockSupport.parkNanos(200_000);
+    }
+
     /** How much of the load was really offered, once it has settled. */
     public Fact.Offered offered() {
         return new Fact.Offered(errandsDue.sum(), errandsStarted.sum(), errandsHeldBack.sum());
