@@ -36,7 +36,7 @@ class SubscriptionTest {
     }
 
     @Test
-    void oneThatBeginsBeyondTheHeadFails() {
+    void oneThatBeginsBeyondTheHeadFailsAndLeavesReadsAlone() {
         cluster.log.add(Event.of("E"));
 
         CompletableFuture<Void> done =
@@ -49,6 +49,7 @@ class SubscriptionTest {
                 .isInstanceOfSatisfying(
                         InvalidRequestException.class,
                         invalid -> assertThat(invalid.answer().kind()).isEqualTo(Invalid.Kind.BEYOND_HEAD));
+        assertThat(client.lastSeen()).isEqualTo(Position.of(1));
     }
 
     @Test

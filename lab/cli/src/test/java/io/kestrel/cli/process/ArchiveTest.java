@@ -368,6 +368,42 @@ class ArchiveTest extends RealProcessTest {
         assertThat(logOfEveryNode()).hasSize(200_000);
     }
 
+    @Test
+    void anEmptyVoterUsesTheIndexOfTheArchiveIfNoVoterCanGiveOne() throws IOException {
+        String place = dir.resolve("archive").toString();
+        var network = closedAfterwards(new FaultyNetwork());
+        // With no segments to copy, the log is slower than the index, and the node cannot build its own first.
+        start(options(3)
+                .customise(spec -> behindAProxy(spec, network)
+                        .plusArguments(
+                                "--archive", place, "--archive-interval-ms", "200", "--archive-checkpoint-seconds", "1")
+                        .plusArguments("--segment-mib", "64", "--index-memory-mib", "1")));
+        committed(client().append(sale("A1", "ada")));
+        fill(100_000);
+        await("a checkpoint", () -> newestCheckpoint(place) > 70_000);
+        LocalNode voter = cluster.followers().getFirst();
+        // A file takes the name of the folder from which an index is given.
+        for (LocalNode other : cluster.allBut(voter))
+            Files.createFile(other.dataDir().resolve("index.exports"));
+
+        FaultyNetwork.Trouble slow = emptyBehindASlowLink(voter, network);
+        await("the index", () -> String.valueOf(voter.status()).contains("has copied the index of the archive"));
+        slow.mend();
+
+        voter.awaitReady();
+        await("the copied index to be in use", () -> voter.output().contains("The copied index is in use"));
+        assertThat(voter.output()).doesNotContain("Copying the index of n");
+        assertThat(countAt(voter, "seat:A1")).isEqualTo(1);
+        assertThat(countAt(voter, "wall:7")).isEqualTo(1_000);
+        assertThat(logOfEveryNode()).hasSize(100_001);
+    }
+
+    private long countAt(LocalNode node, String tag) {
+        return at(node).read(Selection.count(Query.tagged(tag)), Consistency.FRESH)
+                .first()
+                .count();
+    }
+
     /** On the loopback, entries would arrive before a copy had begun. */
     private static FaultyNetwork.Trouble emptyBehindASlowLink(LocalNode node, FaultyNetwork network) {
         node.kill();

@@ -14,6 +14,7 @@ import io.kestrel.client.records.EventTypes;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limit;
@@ -114,7 +115,7 @@ class ClientGuideTest extends RealProcessTest {
     }
 
     @Test
-    void aSubscriptionBeyondTheHeadFails() {
+    void aSubscriptionBeyondTheHeadFailsAndLaterReadsAreAnswered() {
         start(1);
         KestrelClient client = client();
         CompletableFuture<Void> done =
@@ -123,6 +124,7 @@ class ClientGuideTest extends RealProcessTest {
         await("the subscription's end", done::isDone);
 
         assertThatThrownBy(done::join).hasMessageContaining("the log ends at 0");
+        assertThat(client.read(Read.of().with(Consistency.ANY)).head()).isEqualTo(Position.START);
     }
 
     @Test

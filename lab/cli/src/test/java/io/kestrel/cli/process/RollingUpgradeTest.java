@@ -37,7 +37,8 @@ class RollingUpgradeTest extends RealProcessTest {
         assertStillOld();
         restart(cluster.node("n2"), RollingUpgradeTest::newestRelease, buyers);
 
-        cluster.nodes().forEach(node -> node.await("at the new format", status -> formatIn(status) > OLD));
+        cluster.nodes()
+                .forEach(node -> node.await("at the new format", status -> formatIn(status) == EntryFormat.NEWEST));
         assertThat(client().append(overTheLimit("closed"))).isInstanceOf(AppendResult.Declined.class);
         cluster.leader().restart();
         assertThat(client().append(overTheLimit("closed")))
