@@ -1,6 +1,6 @@
 # Earlier runs
 
-The figures of builds up to `4f49d9d`, as they were reported then, against the targets of that time. Most on-sales here had a
+The figures of earlier builds, as they were reported then, against the targets of that time. Most on-sales here had a
 rehearsal in their warm-up, so they do not compare with a first rush. [Performance](../docs/performance.md) has the present figures.
 
 Kestrel carries the on-sale's 120,000 appends a second on one 32-core machine. The worst group's p99 is 44 to 106 ms. That **misses the
@@ -150,3 +150,22 @@ with `4f49d9d` (`--no-rehearsal --seconds 30`), which has no `train`.
 | Of subscribers' lag | 4 × floor | **361** | **34** | **28** | **134, 150, 141** |
 | Cores for 100,000 a second, clients included | 14 | **18.9** | **19.6** | **19.4** | **20.4, 20.2, 20.1** |
 | The leader's memory (MiB) | 8,192 | 7,110 | 7,100 | 7,072 | 5,926, 5,957, 5,936 |
+
+## `66fc8a7e` in its first rush, against the first version
+
+`./kestrel bench onsale --no-floor --seconds 30` ran alternately with the first version, `0ab8097`, which has no `train`. `./kestrel bench onsale --rules --seconds 30`
+ran on another such machine. Both take half of the default 60 s. The host was busy, and the last row shows how much.
+
+| | Target (with rules) | With conditions | With `--rules` | `0ab8097` |
+|---|---|--:|--:|--:|
+| Committed a second | 120,000 | 121,910; 121,135; 121,198 | **119,768**; 122,252 | **37,275; 46,009; 74,394** |
+| Calls with no answer | 0 | 0; 0; 0 | **32,297; 8,928**, refused as overloaded | **1.8; 1.4; 0.6 million** |
+| The floor's p99 (ms) | | not run | 17.5; 6.3 | not run |
+| p99 of hot sales (ms) | 10 (5) × floor | **235; 140; 89** | **110; 36** | **no answer** |
+| Of hot refusals | 10 (5) × floor | **1,060; 166; 97** | **514**; 22 | **no answer** |
+| Of bystanders in the rush | 10 (5) × floor | **502; 115; 74** | **931**; 22 | not reported |
+| Of all bystanders | 4 × floor | **294; 61; 45** | **3,457; 1,449** | **no answer** |
+| Of subscribers' lag | 4 × floor | **251; 48; 48** | **1,291; 796** | **50,561; 37,650; 31,244** |
+| Cores for 100,000 a second, clients included | 14 (10) | **18.3; 19.9; 20.0** | **16.4; 13.9** | **58; 58; 36** |
+| The leader's memory (MiB) | 8,192 | 7,127; 7,128; 7,114 | 7,098; 7,087 | 4,093; 4,420; 3,684 |
+| Seconds that all cores together waited for the host | | 258; 133; 8 | 295; 151 | 297; 138; 43 |

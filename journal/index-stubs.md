@@ -61,7 +61,8 @@ Names hash over all pages, so a cache of that size would have been allocated who
 | 40 million | 24.5% | 96.2% | 2,349 |
 
 `bench onsale --scale 0.15 --seconds 420 --data-bytes 24` on 8 cores, with 4 GiB of heap, had a drift of 1.38 and a leader of 4,709 MiB. Its tags would have fitted the
-old cache too, so it shows only that growing costs no tail. The run at the full rate is still to do.
+old cache too, so it shows only that growing costs no tail. At the full rate, one run of ten minutes on `33e49f17` had a drift of 1.15, a p99 of 31 ms
+for bystanders and a leader of 8,024 MiB. All cores together waited 32 s for the host.
 
 ## What failed
 
