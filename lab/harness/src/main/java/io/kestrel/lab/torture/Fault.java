@@ -67,6 +67,8 @@ public enum Fault {
     COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V3),
     /** Power fails while a voter replaces a segment with its compressed form. */
     POWER_LOSS_WHILE_COMPRESSING(Reach.SCRIPTED, Edition.V3),
+    /** Everywhere, just after a client has been told that an append is durable. */
+    POWER_LOSS_AFTER_A_COMMIT(Reach.ALL, Edition.V3),
     /** The cluster keeps an archive, in a bucket that stalls, fails and damages bytes by turns. */
     FAULTY_BUCKET(Reach.THROUGHOUT, Edition.V3);
 

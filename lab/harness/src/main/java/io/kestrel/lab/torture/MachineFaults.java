@@ -15,12 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/**
- * Faults of processes, power, disks and clocks.
- *
- * @param beforePowerCut waits for the moment at which to cut
- */
-record MachineFaults(HistoryWriter history, Dice dice, Runnable beforePowerCut) {
+/** Faults of processes, power, disks and clocks. */
+record MachineFaults(HistoryWriter history, Dice dice) {
     private static final Duration TIME_TO_BITE = Duration.ofSeconds(4);
     private static final Duration TIME_TO_STOP = Duration.ofSeconds(30);
 
@@ -44,9 +40,14 @@ record MachineFaults(HistoryWriter history, Dice dice, Runnable beforePowerCut) 
 
     /** The disks turn slow first, so that the cut finds much unsynced. */
     Strike cutPower(List<Machine> victims, boolean tearing) {
+        return cutPower(victims, tearing, () -> {});
+    }
+
+    /** @param awaitMoment returns at the moment at which to cut */
+    Strike cutPower(List<Machine> victims, boolean tearing, Runnable awaitMoment) {
         Strike slow = slowDisk(victims, dice.between(20, 150));
         dice.pause(300, 800);
-        beforePowerCut.run();
+        awaitMoment.run();
         onAllAtOnce(victims, Machine::kill);
         slow.heal().run();
         int unsynced = 0;

@@ -56,8 +56,7 @@ final class Nemesis {
         schedule = new Schedule(faults, dice);
         choice = new Victims(rig, dice);
         network = new NetworkFaults(rig, dice);
-        machines =
-                new MachineFaults(history, dice, edition.includes(Edition.V3) ? workload::awaitNextCommit : () -> {});
+        machines = new MachineFaults(history, dice);
         damage = new Damage(history, dice);
         operator = new Operator(workload, streams.operator());
         expect = new Expectations(rig, workload, history, streams.expectations());
@@ -306,6 +305,7 @@ final class Nemesis {
             case DELAY -> network.delay(victims);
             case LOSS -> network.loss(victims);
             case POWER_LOSS, POWER_LOSS_EVERYWHERE -> machines.cutPower(victims, false);
+            case POWER_LOSS_AFTER_A_COMMIT -> machines.cutPower(victims, false, workload::awaitNextCommit);
             case TORN_WRITES, TORN_WRITES_EVERYWHERE -> machines.cutPower(victims, true);
             case FLIPPED_BIT -> damage.flipAnywhere(victims);
             case DAMAGE_EVERYWHERE -> damage.woundColdEvents(victims);

@@ -8,7 +8,7 @@ import java.util.List;
 enum Bug {
     WINDOW_IGNORES_UNCOMMITTED_EVENTS(Fault.SLOW_DISK, Promise.CONDITIONAL, new Gutted("sequencer.Window", "exceeds")),
     ACKNOWLEDGES_BEFORE_SYNC(
-            Fault.POWER_LOSS_EVERYWHERE,
+            Fault.POWER_LOSS_AFTER_A_COMMIT,
             Promise.DURABLE,
             new Gutted("log.write.ActiveSegmentFile", "sync"),
             // It syncs only when a segment is full.
