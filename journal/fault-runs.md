@@ -2,6 +2,63 @@
 
 Every counted run of the independent check, newest first. [Verification](../docs/verification.md) says how the checks work.
 
+## `5cb5d9a0`: with the archive, compression, views and the other clients
+
+All seeds are of edition `v3`, and each ran once.
+
+### One machine
+
+Each round had 8 cores to itself.
+
+| Build | Seed | Options | Committed | Verdict |
+|---|--:|---|--:|---|
+| `5cb5d9a0` | 657410378 | | 169,417 | Passed |
+| `5cb5d9a0` | 894114169 | `--nodes 5` | 148,615 | Passed |
+| `5cb5d9a0` | 251366668 | `--replicas 2 --secure` | 154,848 | **`NO_CRASHES`**, and in consequence `OLD_HISTORY_IS_FENCED` |
+| `5cb5d9a0` | 739940225 | `--nodes 5 --secure --rate 2000` | 250,076 | Passed |
+| `5cb5d9a0` | 941418460 | `--rate 3000` | 295,545 | Passed |
+| `5cb5d9a0` | 219858001 | `--replicas 2 --rate 3000` | 227,891 | Passed |
+| `5cb5d9a0` | 359467564 | `--nodes 5 --replicas 1 --rate 3000` | 272,843 | Passed |
+| `5cb5d9a0` | 502606247 | `--rate 5000` | 870,490 | Passed |
+WAVE2
+**739940225 passed by a second.** The load average was 66, and the store committed about 500 appends a second. After a wipe every node was ready within 35 s, but it took 119 s of the 120 allowed
+until the run had got one append through each. The first rounds at 3,000 a second committed under 1,000 a second, and the store refused much of the rest.
+
+### A crash in native code
+
+In seed 251366668 a voter died of SIGSEGV, 6.7 s after it had started. It was restarting itself within its process, after an accepted loss. The run did not start it again, so the rest had no majority, and rightly waited. No answer was wrong.
+
+The crash was in the C library, as a thread ended and gave back its cache of freed blocks. The registers suggest that a freed block of 649 to 664 bytes had had its first word set to zero. By the order in which threads ended,
+it was probably the scrubber's, whose blocks of that size came from RocksDB's check of a file. That names the victim, and not who wrote. RocksDB, Zstandard, BoringSSL and Netty's transport were all loaded.
+
+**The cause is not known, and nothing was changed.** These found nothing:
+
+- Reading the code that closes the index, and the calls of Zstandard and of the C library.
+- 40 short rounds of stops, wipes and accepted losses, under an allocator that gives each block of the chosen sizes its own page and never uses it again, so that a use after free crashes at once.
+- About 100 times, closing a copy of that node's index while three threads checked and read it.
+REPLAYS
+### Separate machines
+
+These ran as [described below](#66fc8a7e-and-ebafbbfd), but with segments of 4 MiB, `--compress-after-minutes 0`, and an archive in SeaweedFS on the load's machine. Compression waits above 10,000 events a second,
+so the power runs had half the usual rate. In the run of disks, under a tenth of each disk was left free instead. That makes a node compress under any load.
+
+| Faults | Build | Voters | Rate | Seed | Committed | Verdict | Events restored |
+|---|---|--:|--:|--:|--:|---|--:|
+| Power | `5cb5d9a0` | 3 | 5,000 | 440606778 | 992,016 | Passed | 1,268,074 |
+| Disks | `5cb5d9a0` | 5 | 10,000 | 904177899 | 1,628,438 | Passed | 1,866,271 |
+SEPARATE2
+After each run the archive passed `--check`, and a new cluster was restored from it. Its export and its rules were the old cluster's, byte for byte. Every key that had been acknowledged was at the positions given in its answer.
+The export of the disks run was then imported into a third cluster, whose export was the same again.
+
+### The other clients, and a view
+
+On `5cb5d9a0`, both Python APIs and the TypeScript client ran side by side for 160 s against three voters on separate machines. They bought seats, drew numbers with `decide`, appended with deadlines from 20 ms, resent or abandoned
+what was Unknown, read, and subscribed. The leader lost power, then all did. The leader was cut off, lost its replies and froze. One disk was rolled back, and one wiped.
+Three instances of a view followed the log into PostgreSQL, with no unique key to hide a repeat. Seven times one was killed, three times one froze, and five times the database crashed.
+
+A script of its own judged 114,162 calls against the log of 124,887 events, and found nothing wrong. No seat was sold twice, no limit was passed, no number was skipped, and every event had exactly one acknowledged owner. The 254 Unknowns settled.
+Reads and all three subscriptions equalled the log. The view had each event once and in its tag's order, and each of 1,505 times that `await` returned true, the table had all events so far. No bug was planted to show that this script can fail.
+
 ## The two failed seeds again, on `c7f3abd0`
 
 This build has the changes for [a cold restart](cold-restart.md) and for [leaders that gave way in vain](consensus-core.md#giving-way-in-vain). Each run had 8 cores to itself, and drew the faults that it had drawn before.
