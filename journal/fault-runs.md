@@ -2,9 +2,9 @@
 
 Every counted run of the independent check, newest first. [Verification](../docs/verification.md) says how the checks work.
 
-## `5cb5d9a0`: with the archive, compression, views and the other clients
+## `5cb5d9a0` and `7ad76052`: with the archive, compression, views and the other clients
 
-All seeds are of edition `v3`, and each ran once.
+All seeds are of edition `v3`, which has changed between and since these builds, so a seed replays only on its own.
 
 ### One machine
 
@@ -20,23 +20,37 @@ Each round had 8 cores to itself.
 | `5cb5d9a0` | 219858001 | `--replicas 2 --rate 3000` | 227,891 | Passed |
 | `5cb5d9a0` | 359467564 | `--nodes 5 --replicas 1 --rate 3000` | 272,843 | Passed |
 | `5cb5d9a0` | 502606247 | `--rate 5000` | 870,490 | Passed |
-WAVE2
+| `7ad76052` | 133501464 | | 184,188 | Passed |
+| `7ad76052` | 450146193 | `--nodes 5` | 145,459 | Passed |
+| `7ad76052` | 67326134 | `--replicas 2 --secure` | 177,270 | Passed |
+| `7ad76052` | 1044738700 | `--nodes 5 --secure` | 154,841 | **Hung** at first, and passed when run again |
+| `7ad76052` | 917938870 | `--replicas 2 --rate 1500` | 206,079 | Passed |
+| `7ad76052` | 194503201 | `--secure --rate 2000` | 256,917 | Passed |
+| `7ad76052` | 663124902 | `--rate 3000` | 294,434 | Passed |
+| `7ad76052` | 1018283123 | `--rate 5000` | 1,218,278 | Passed |
+
+**1044738700 hung in the run's own process,** before its first fault, with every node ready. A virtual thread held the lock of a jar and waited for a carrier, while all eight carriers were pinned in loading classes. Nothing was changed for this.
+
 **739940225 passed by a second.** The load average was 66, and the store committed about 500 appends a second. After a wipe every node was ready within 35 s, but it took 119 s of the 120 allowed
 until the run had got one append through each. The first rounds at 3,000 a second committed under 1,000 a second, and the store refused much of the rest.
 
-### A crash in native code
+### Crashes in native code
 
 In seed 251366668 a voter died of SIGSEGV, 6.7 s after it had started. It was restarting itself within its process, after an accepted loss. The run did not start it again, so the rest had no majority, and rightly waited. No answer was wrong.
 
 The crash was in the C library, as a thread ended and gave back its cache of freed blocks. The registers suggest that a freed block of 649 to 664 bytes had had its first word set to zero. By the order in which threads ended,
 it was probably the scrubber's, whose blocks of that size came from RocksDB's check of a file. That names the victim, and not who wrote. RocksDB, Zstandard, BoringSSL and Netty's transport were all loaded.
 
+**It happened again in 2 of 8 replays of that seed.** Two replays were plain, and one of them ended in the same SIGSEGV, with a block of the same size. Six ran under the first allocator below, at 200 to 1,000 appends a second, and one of them aborted with `malloc(): unaligned fastbin chunk detected`.
+Just before, that node, whose disk had been rolled back, had found a block of postings missing and had begun to rebuild its index. All three crashes came 5 to 10 s after a node's start, about when it closed its index, in rounds with TLS.
+
 **The cause is not known, and nothing was changed.** These found nothing:
 
 - Reading the code that closes the index, and the calls of Zstandard and of the C library.
-- 40 short rounds of stops, wipes and accepted losses, under an allocator that gives each block of the chosen sizes its own page and never uses it again, so that a use after free crashes at once.
+- 42 short rounds of stops, wipes and accepted losses, under an allocator that gives each block of the chosen sizes its own page and never uses it again, so that a use after free crashes at once.
 - About 100 times, closing a copy of that node's index while three threads checked and read it.
-REPLAYS
+- 12 rounds, six of them of that seed, under an allocator that fills freed blocks with a pattern and reports any later write to them.
+
 ### Separate machines
 
 These ran as [described below](#66fc8a7e-and-ebafbbfd), but with segments of 4 MiB, `--compress-after-minutes 0`, and an archive in SeaweedFS on the load's machine. Compression waits above 10,000 events a second,
@@ -46,7 +60,7 @@ so the power runs had half the usual rate. In the run of disks, under a tenth of
 |---|---|--:|--:|--:|--:|---|--:|
 | Power | `5cb5d9a0` | 3 | 5,000 | 440606778 | 992,016 | Passed | 1,268,074 |
 | Disks | `5cb5d9a0` | 5 | 10,000 | 904177899 | 1,628,438 | Passed | 1,866,271 |
-SEPARATE2
+
 After each run the archive passed `--check`, and a new cluster was restored from it. Its export and its rules were the old cluster's, byte for byte. Every key that had been acknowledged was at the positions given in its answer.
 The export of the disks run was then imported into a third cluster, whose export was the same again.
 
