@@ -108,7 +108,8 @@ public final class ArchivedIndexes {
 
     /**
      * Deletes the checkpoints that are not worth their space, and the files that only they had. Of files that no checkpoint has
-     * named yet it deletes only this node's, since another may be half way through an upload.
+     * named yet it deletes only this node's, since another may be half way through an upload. That upload may also count on the
+     * files of its node's newest checkpoint, so those are left to that node.
      */
     public void thinOut(String thisNode) throws IOException {
         List<ArchivedIndex> all = list();
@@ -117,7 +118,8 @@ public final class ArchivedIndexes {
             if (kept.contains(dropped)) continue;
             Set<ArchivedIndex.File> files = readableFilesOf(dropped);
             checkpoints.delete(dropped.name());
-            if (!dropped.node().equals(thisNode)) deleteUnused(dropped.node(), files, kept);
+            if (!dropped.node().equals(thisNode) && !isNewestOfItsNode(dropped, all))
+                deleteUnused(dropped.node(), files, stillNeeded(all, kept, dropped));
         }
         deleteUnused(thisNode, storedFrom(thisNode), kept);
     }
@@ -134,6 +136,19 @@ public final class ArchivedIndexes {
             if (newer - older <= kept.getLast().end().position() - newer) kept.remove(i);
         }
         return kept;
+    }
+
+    private static boolean isNewestOfItsNode(ArchivedIndex checkpoint, List<ArchivedIndex> oldestFirst) {
+        return oldestFirst.subList(oldestFirst.indexOf(checkpoint) + 1, oldestFirst.size()).stream()
+                .noneMatch(later -> later.node().equals(checkpoint.node()));
+    }
+
+    /** Those that are kept, and those that are newer and have not been deleted yet. */
+    private static List<ArchivedIndex> stillNeeded(
+            List<ArchivedIndex> oldestFirst, List<ArchivedIndex> kept, ArchivedIndex dropped) {
+        List<ArchivedIndex> needed = new ArrayList<>(kept);
+        needed.addAll(oldestFirst.subList(oldestFirst.indexOf(dropped) + 1, oldestFirst.size()));
+        return needed;
     }
 
     private void deleteUnused(String node, Set<ArchivedIndex.File> files, List<ArchivedIndex> kept) throws IOException {

@@ -60,6 +60,21 @@ class ArchivedIndexesTest {
         assertThatThrownBy(indexes::checkNewest).hasMessageContaining("new.sst");
     }
 
+    @Test
+    void aFileThatAnotherVotersUploadCountsOnOutlivesItsCheckpoint() throws IOException {
+        publish(1, "n2", "shared.sst");
+        publish(2, "n1", "new.sst");
+        publish(100, "n1", "new.sst");
+        publish(101, "n1", "new.sst");
+
+        // Meanwhile n2 has found that it need not upload its file again.
+        indexes.thinOut("n1");
+        assertThat(indexes.list()).extracting(ArchivedIndex::node).doesNotContain("n2");
+        indexes.publish(checkpoint(102, "n2"), List.of(file("shared.sst")));
+
+        indexes.checkNewest();
+    }
+
     private void publish(long position, String node, String... names) throws IOException {
         for (String name : names) put(node, name);
         indexes.publish(
