@@ -21,6 +21,24 @@ class FailoverTest {
     Path directory;
 
     @Test
+    void aLeaderThatHasStoppedFailsWhatIsStillProposed() {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            TestNode leader = cluster.leader();
+            Consensus stopped = leader.consensus();
+            long term = stopped.term();
+
+            leader.stop();
+
+            Eventually.throughout(
+                    Duration.ofMillis(500),
+                    () -> assertThat(stopped.barrier(term))
+                            .failsWithin(Duration.ofMinutes(1))
+                            .withThrowableThat()
+                            .withCauseInstanceOf(UnavailableException.class));
+        }
+    }
+
+    @Test
     void aLeaderWhoseLinksAreSlowGivesWay() {
         try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode slow = cluster.leader();

@@ -10,8 +10,10 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
@@ -233,6 +235,11 @@ public final class Raft {
             node.apply(task);
         } catch (IllegalStateException e) {
             // It is shutting down, and has failed the task.
+        } catch (NullPointerException e) {
+            // Once it has shut down, it drops its queue and no longer checks. A check of ours beforehand could race.
+            if (!stopping) throw e;
+            ThreadPoolsFactory.runClosureInThread(
+                    node.getGroupId(), done, new Status(RaftError.ENODESHUTDOWN, "this node has stopped"));
         }
     }
 
