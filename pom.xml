@@ -204,7 +204,8 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.5.7-28</version>
+        <!-- Later ones find zstd by its C names, which RocksDB exports too. See journal/native-crash.md. -->
+        <version>1.5.7-17</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.lang.foreign.SymbolLookup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,6 +37,20 @@ class CompressedFileTest {
                         .isEqualTo(ByteSource.of(original).read(offset, wanted));
             }
         }
+    }
+
+    /**
+     * RocksDB's library exports another build of zstd under these names, with larger contexts. A binding that asks the class
+     * loader for them can get some from each, and then writes past the end of a context.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"ZSTD_createCCtx", "ZSTD_compress2", "ZSTD_createDCtx", "ZSTD_decompressDCtx"})
+    void zstdWorksWithoutTheNamesThatRocksDbExportsToo(String function) throws IOException {
+        byte[] original = bytes(BLOCK_BYTES, 2);
+
+        assertThat(read(compress(original), 0, original.length)).isEqualTo(original);
+
+        assertThat(SymbolLookup.loaderLookup().find(function)).isEmpty();
     }
 
     @Test
