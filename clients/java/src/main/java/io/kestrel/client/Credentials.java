@@ -46,8 +46,14 @@ public final class Credentials {
         return tls(SslContextBuilder.forClient().trustManager(authorities));
     }
 
-    /** The supplier is asked whenever a stream opens, on an event loop, so it must not block. */
+    /**
+     * The supplier is asked whenever a stream opens, on an event loop, so it must not block.
+     *
+     * @throws IllegalArgumentException if the transport has no TLS. No node takes a token without it, even on loopback.
+     */
     public static Credentials withToken(Credentials transport, Supplier<String> token) {
+        if (transport.tls == null)
+            throw new IllegalArgumentException("the token would cross the network in the clear; set up TLS too");
         return new Credentials(transport.tls, token);
     }
 

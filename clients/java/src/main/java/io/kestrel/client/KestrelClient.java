@@ -179,6 +179,7 @@ public final class KestrelClient implements AutoCloseable {
             return credentials(Credentials.tls(authority));
         }
 
+        /** A token needs TLS: without it, {@link #build} throws IllegalArgumentException. */
         public Builder token(String secret) {
             return token(() -> secret);
         }
@@ -207,8 +208,8 @@ public final class KestrelClient implements AutoCloseable {
         }
 
         public KestrelClient build() {
-            ClientRuntime threads = runtime != null ? runtime : ClientRuntime.start(1);
             Credentials all = token == null ? credentials : Credentials.withToken(credentials, token);
+            ClientRuntime threads = runtime != null ? runtime : ClientRuntime.start(1);
             ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, all, history, mostCalls, shedsExcess);
             route.start();
             return new KestrelClient(route, runtime == null ? threads : null, timeout);

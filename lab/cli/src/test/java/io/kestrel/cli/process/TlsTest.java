@@ -81,8 +81,8 @@ class TlsTest extends SecureProcessTest {
         Credentials otherAuthority =
                 Credentials.tls(Secrets.openOrCreate(dir.resolve("other")).authority());
 
-        assertThat(appendWith(Credentials.withToken(Credentials.none(), () -> admin)))
-                .isInstanceOf(AppendResult.Refused.class);
+        // A node that listened in the clear would miss the token, and that is Invalid.
+        assertThat(appendWith(Credentials.none())).isInstanceOf(AppendResult.Refused.class);
         assertThat(appendWith(Credentials.withToken(otherAuthority, () -> admin)))
                 .isInstanceOf(AppendResult.Refused.class);
         assertThat(appendWith(Credentials.withToken(Credentials.tlsTrusting(null), () -> admin)))

@@ -38,11 +38,12 @@ public final class ClientSecurity {
         Credentials transport = trusted == null ? Credentials.none() : trusting(trusted);
         String token = token(usualTokenFile);
         if (token == null) return transport;
-        if (trusted == null && !addresses.stream().map(Address::parse).allMatch(Address::isLoopback)) {
-            throw CommandFailure.invalid(
-                    "The token would cross the network in the clear. Give the cluster's ca.pem with --ca.");
-        }
-        return Credentials.withToken(transport, () -> token);
+        if (trusted != null) return Credentials.withToken(transport, () -> token);
+        // A node without TLS asks for no token, so one that is set for another cluster does not keep us from a local
+        // one.
+        if (addresses.stream().map(Address::parse).allMatch(Address::isLoopback)) return transport;
+        throw CommandFailure.invalid(
+                "The token would cross the network in the clear. Give the cluster's ca.pem with --ca.");
     }
 
     private Credentials trusting(Path trusted) {
