@@ -70,10 +70,6 @@ public final class ToWire {
         return wire.setNeverSent(append.neverSent()).build();
     }
 
-    public static Wire.Abandon abandon(String key) {
-        return Wire.Abandon.newBuilder().setKey(key).build();
-    }
-
     public static Wire.Group group(Group group) {
         var wire = Wire.Group.newBuilder();
         for (Clause clause : group.shared().clauses()) wire.addShared(clause(clause));

@@ -9,15 +9,4 @@ package io.kestrel.client;
  * @param conflicts appends and groups whose first member was answered with a Conflict
  * @param leaderChanges how often it has learnt of a new leader, the first included
  */
-public record ClientStats(long appends, long reads, long resends, long conflicts, long leaderChanges) {
-    public static final ClientStats ZERO = new ClientStats(0, 0, 0, 0, 0);
-
-    public ClientStats plus(ClientStats other) {
-        return new ClientStats(
-                appends + other.appends,
-                reads + other.reads,
-                resends + other.resends,
-                conflicts + other.conflicts,
-                leaderChanges + other.leaderChanges);
-    }
-}
+public record ClientStats(long appends, long reads, long resends, long conflicts, long leaderChanges) {}

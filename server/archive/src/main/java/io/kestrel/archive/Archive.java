@@ -113,10 +113,6 @@ public final class Archive {
         return history;
     }
 
-    public Kind kind() {
-        return kind;
-    }
-
     public ArchivedLog log() {
         return new ArchivedLog(objects.under("log/"), objects.under("ends/"));
     }

@@ -40,22 +40,6 @@ public record BenchOptions(
     /** Below this, nodes get small heaps and start quickly. */
     private static final double LIGHT_SCALE = 0.01;
 
-    public static BenchOptions of(long seed, double scale, Path dir) {
-        return new BenchOptions(
-                seed,
-                scale,
-                Optional.empty(),
-                Optional.empty(),
-                OptionalDouble.empty(),
-                3,
-                dir,
-                List.of(),
-                List.of(),
-                List.of(),
-                false,
-                Credentials.none());
-    }
-
     /** The on-sale that these options ask for, before {@link OnSalePlan#lasting} fits it to a length. */
     public OnSalePlan plan() {
         OnSalePlan plan = OnSalePlan.scaled(scale, seed);

@@ -7,10 +7,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,12 +28,7 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
 
     private final int mostConnections;
     private final PreAuthConnections<Visitor> strangers;
-    private final Map<Ends, Visitor> waiting = new ConcurrentHashMap<>();
     private final AtomicInteger admitted = new AtomicInteger();
-
-    /** gRPC does not show a call's channel, so a connection is known by its two ends. */
-    private record Ends(
-            @Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
     public PreAuthLimiter(int mostConnections, long bytes) {
         this.mostConnections = mostConnections;
@@ -44,10 +36,9 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
         this.strangers = new PreAuthConnections<>(room * CONNECTION_BYTES, Visitor::dismiss);
     }
 
-    /** The connection has sent a request that passed. Later calls do nothing. */
-    public void admit(@Nullable SocketAddress local, @Nullable SocketAddress remote) {
-        Visitor visitor = waiting.isEmpty() ? null : waiting.get(new Ends(local, remote));
-        if (visitor != null) visitor.admit();
+    /** The connection has sent a request that passed. Call it on the connection's event loop. Later calls do nothing. */
+    public void admit(Channel connection) {
+        if (connection.pipeline().get(Visitor.class) instanceof Visitor pending) pending.admit();
     }
 
     /** On a listener's pipeline, what is read is a new connection. */
@@ -66,19 +57,16 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
     private final class Visitor extends ChannelInboundHandlerAdapter {
         private final Channel channel;
         private final InetSocketAddress remote;
-        private final Ends ends;
         private @Nullable Future<?> deadline;
         private long sentBytes;
 
         Visitor(Channel channel, InetSocketAddress remote) {
             this.channel = channel;
             this.remote = remote;
-            this.ends = new Ends(channel.localAddress(), remote);
         }
 
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
-            waiting.put(ends, this);
             deadline = context.executor().schedule(this::dismiss, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
             strangers.enter(this, remote.getAddress(), CONNECTION_BYTES);
         }
@@ -97,7 +85,6 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
 
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
-            waiting.remove(ends, this);
             strangers.leave(this);
             if (deadline != null) deadline.cancel(false);
         }

@@ -56,7 +56,6 @@ final class AdminService {
 
     private static AdminWire.BatchPage batches(
             AdmissionControl admission, Administration admin, AdminWire.BatchesRequest request, Call call) {
-        FromWire.requireKnownFields(request);
         admission.requireHistory(FromWire.uuid("history", request.getHistory()));
         if (request.getFresh()) call.snapshot(Consistency.FRESH);
         BatchPage found = admin.batchesAfter(request.getAfter().toByteArray());

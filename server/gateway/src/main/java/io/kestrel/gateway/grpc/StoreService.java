@@ -73,19 +73,16 @@ final class StoreService {
     }
 
     private static Wire.KeyLookup lookUp(Wire.LookUp request, Call call) {
-
         return ToWire.keyLookup(
                 call.lookUp(request.getKey(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
     }
 
     private static Wire.RuleList listRules(Wire.ListRulesRequest request, Call call) {
-
         return RuleWire.toWire(
                 call.rules(request.getAfter(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
     }
 
     private static void scan(Wire.ScanRequest request, Call call, Consumer<EventPage> out) {
-
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Selection selection = FromWire.selection(request.getSelection());
         Limits.validate(selection.query());

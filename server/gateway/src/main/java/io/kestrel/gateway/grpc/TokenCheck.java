@@ -44,7 +44,7 @@ final class TokenCheck {
     Permit check(String method, @Nullable String authorization, Channel connection) {
         SocketAddress from = connection.remoteAddress();
         TokenState pass = identify(authorization, method, from);
-        accessControl.preAuthLimiter().admit(connection.localAddress(), from);
+        accessControl.preAuthLimiter().admit(connection);
         return new Permit(pass, NEEDS.getOrDefault(method, Grant.ADMIN), method, from, accessControl.audit());
     }
 

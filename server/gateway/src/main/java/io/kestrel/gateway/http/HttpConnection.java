@@ -53,7 +53,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private @Nullable Call call;
     private boolean answering;
-    private boolean admitted;
 
     HttpConnection(
             Channel channel, Client client, AccessControl accessControl, AdmissionControl admission, Router router) {
@@ -129,8 +128,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             accessControl.sites().check(head);
             upload.identifiedAs(accessControl.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
-            if (!admitted) accessControl.preAuthLimiter().admit(channel.localAddress(), channel.remoteAddress());
-            admitted = true;
+            accessControl.preAuthLimiter().admit(channel);
             hasRoom = client.identify(upload.pass());
         } catch (InvalidRequestException denial) {
             if (router.needsNoToken(head)) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 /** With time standing still, so that nobody is cut off merely for being slow. */
 class PreAuthLimiterTest {
     private static final int ROOM = 4;
-    private static final InetSocketAddress DOOR = new InetSocketAddress("127.0.0.1", 1);
 
     private final PreAuthLimiter preAuthLimiter = new PreAuthLimiter(ROOM, 0);
     private final EmbeddedChannel listener = new EmbeddedChannel(preAuthLimiter);
@@ -58,11 +57,6 @@ class PreAuthLimiterTest {
         var remote = new InetSocketAddress("192.0.2.1", ++lastPort);
         var channel = new EmbeddedChannel() {
             @Override
-            public SocketAddress localAddress() {
-                return DOOR;
-            }
-
-            @Override
             public SocketAddress remoteAddress() {
                 return remote;
             }
@@ -73,7 +67,7 @@ class PreAuthLimiterTest {
     }
 
     private EmbeddedChannel admit(EmbeddedChannel channel) {
-        preAuthLimiter.admit(DOOR, channel.remoteAddress());
+        preAuthLimiter.admit(channel);
         return channel;
     }
 

@@ -17,19 +17,6 @@ import java.util.UUID;
  */
 public record BackupManifest(UUID history, ChainHead saved, long finishedAt, boolean running) {
     private static final int FORMAT_VERSION = 1;
-    private static final int BYTES = 16 + ChainHead.BYTES + Long.BYTES + 1;
-
-    static BackupManifest begin(UUID history) {
-        return new BackupManifest(history, ChainHead.EMPTY, -1, true);
-    }
-
-    BackupManifest runningAt(ChainHead head) {
-        return new BackupManifest(history, head, finishedAt, true);
-    }
-
-    BackupManifest finished() {
-        return new BackupManifest(history, saved, saved.position(), false);
-    }
 
     static Optional<BackupManifest> readFrom(Path folder) {
         try {
@@ -45,18 +32,7 @@ public record BackupManifest(UUID history, ChainHead saved, long finishedAt, boo
         }
     }
 
-    void writeTo(Path folder) {
-        ByteBuffer out = ByteBuffer.allocate(BYTES)
-                .putLong(history.getMostSignificantBits())
-                .putLong(history.getLeastSignificantBits());
-        file(folder)
-                .write(saved.writeTo(out)
-                        .putLong(finishedAt)
-                        .put((byte) (running ? 1 : 0))
-                        .array());
-    }
-
-    private static CheckedFile file(Path folder) {
+    static CheckedFile file(Path folder) {
         return new CheckedFile(folder.resolve("manifest"), FORMAT_VERSION);
     }
 }

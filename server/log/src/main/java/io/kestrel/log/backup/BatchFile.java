@@ -22,7 +22,7 @@ final class BatchFile {
     }
 
     /** A file of control records alone leaves its first position to the next file, which adds the time of the head before it. */
-    private static Path laterAtSamePosition(Path folder, ChainHead before) {
+    static Path laterAtSamePosition(Path folder, ChainHead before) {
         return folder.resolve(
                 String.format(Locale.ROOT, "%020d.%d.batches", before.position() + 1, before.timestampMillis()));
     }
@@ -30,17 +30,6 @@ final class BatchFile {
     static Path toRead(Path folder, ChainHead before) {
         Path later = laterAtSamePosition(folder, before);
         return Files.exists(later) ? later : after(folder, before.position());
-    }
-
-    /** A file that is there already and continues {@code before} was left by a run that died, and is replaced. */
-    static Path toWrite(Path folder, ChainHead before) {
-        Path usual = toRead(folder, before);
-        try {
-            if (Files.exists(usual)) read(usual, before, _ -> true, _ -> {});
-            return usual;
-        } catch (BackupException beginsEarlier) {
-            return laterAtSamePosition(folder, before);
-        }
     }
 
     /** Gives {@code reader} each batch that is whole and chains, until that is {@code farEnough}. Returns the chain's new end. */

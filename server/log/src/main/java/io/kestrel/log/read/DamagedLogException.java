@@ -6,15 +6,7 @@ import java.nio.file.Path;
 public final class DamagedLogException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final long segment;
-
-    DamagedLogException(Path file, long segment, String what) {
+    DamagedLogException(Path file, String what) {
         super(file + " is damaged: " + what);
-        this.segment = segment;
-    }
-
-    /** The first index of the segment that needs repair. */
-    public long segment() {
-        return segment;
     }
 }

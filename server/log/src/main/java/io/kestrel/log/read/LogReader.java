@@ -240,8 +240,7 @@ public final class LogReader {
 
     private DamagedLogException unreadable(SegmentCatalog.Span span, By by, long wanted, String how) {
         String what = (by == By.INDEX ? "entry " : "the event at position ") + wanted + " cannot be " + how;
-        return new DamagedLogException(
-                span.segment().file(catalog.directory), span.segment().firstIndex(), what);
+        return new DamagedLogException(span.segment().file(catalog.directory), what);
     }
 
     private void rebuildOffsets(SegmentCatalog.Span span) throws IOException {

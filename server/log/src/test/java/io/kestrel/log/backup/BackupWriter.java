@@ -7,6 +7,7 @@ import io.kestrel.log.io.PrivateFolder;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -52,7 +53,8 @@ public final class BackupWriter implements AutoCloseable {
         try {
             if (!tryLock(lock))
                 throw new BackupException("Another backup is writing to " + folder + ". Wait for it to end.");
-            BackupManifest manifest = BackupManifest.readFrom(folder).orElseGet(() -> BackupManifest.begin(history));
+            BackupManifest manifest = BackupManifest.readFrom(folder)
+                    .orElseGet(() -> new BackupManifest(history, ChainHead.EMPTY, -1, true));
             if (!manifest.history().equals(history)) {
                 throw new BackupException(
                         "%s is a backup of history %s, but this cluster's is %s. Nothing was changed. Choose another folder."
@@ -63,11 +65,6 @@ public final class BackupWriter implements AutoCloseable {
             lock.close();
             throw e;
         }
-    }
-
-    /** What has been saved so far. */
-    public BackupManifest manifest() {
-        return manifest;
     }
 
     /** The end of what has been added, saved or not. */
@@ -91,7 +88,7 @@ public final class BackupWriter implements AutoCloseable {
 
     public void finish() throws IOException {
         if (draft != null) saveFile(draft);
-        save(manifest.finished());
+        save(manifest.saved(), manifest.saved().position(), false);
     }
 
     @Override
@@ -102,7 +99,7 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private Draft beginFile() throws IOException {
-        if (!manifest.running() || manifest.finishedAt() < 0) save(manifest.runningAt(head));
+        if (!manifest.running() || manifest.finishedAt() < 0) save(head, manifest.finishedAt(), true);
         FileChannel file = FileChannel.open(
                 draftPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
         draft = new Draft(
@@ -121,16 +118,32 @@ public final class BackupWriter implements AutoCloseable {
             throw new BackupException(draftPath() + " does not hold what was written to it. Check that disk.");
         Files.move(
                 draftPath(),
-                BatchFile.toWrite(folder, manifest.saved()),
+                fileAfter(manifest.saved()),
                 StandardCopyOption.ATOMIC_MOVE,
                 StandardCopyOption.REPLACE_EXISTING);
         Disk.syncDirectory(folder);
-        save(manifest.runningAt(head));
+        save(head, manifest.finishedAt(), true);
     }
 
-    private void save(BackupManifest next) {
-        next.writeTo(folder);
-        manifest = next;
+    /** A file that is there already and continues {@code before} was left by a run that died, and is replaced. */
+    private Path fileAfter(ChainHead before) {
+        Path usual = BatchFile.toRead(folder, before);
+        try {
+            if (Files.exists(usual)) BatchFile.read(usual, before, _ -> true, _ -> {});
+            return usual;
+        } catch (BackupException beginsEarlier) {
+            return BatchFile.laterAtSamePosition(folder, before);
+        }
+    }
+
+    private void save(ChainHead saved, long finishedAt, boolean running) {
+        UUID history = manifest.history();
+        ByteBuffer out = ByteBuffer.allocate(3 * Long.BYTES + ChainHead.BYTES + 1)
+                .putLong(history.getMostSignificantBits())
+                .putLong(history.getLeastSignificantBits());
+        saved.writeTo(out).putLong(finishedAt).put((byte) (running ? 1 : 0));
+        BackupManifest.file(folder).write(out.array());
+        manifest = new BackupManifest(history, saved, finishedAt, running);
     }
 
     private Path draftPath() {

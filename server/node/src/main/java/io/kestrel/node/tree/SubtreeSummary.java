@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 record SubtreeSummary(
         long replicas, List<Member> sample, @Nullable Vacancy vacancy) {
-    static final SubtreeSummary NONE = new SubtreeSummary(0, List.of(), null);
     static final int SAMPLE_SIZE = 8;
 
     static SubtreeSummary merge(Collection<SubtreeSummary> branches, RandomGenerator random) {

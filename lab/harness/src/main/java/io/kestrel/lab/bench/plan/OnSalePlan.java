@@ -69,11 +69,6 @@ public record OnSalePlan(
                 seed, rate, servers, fans, seats, shows, crowd, promoUses, readers, followers, dataBytes, time);
     }
 
-    public OnSalePlan withCrowd(int buyers, int uses) {
-        return new OnSalePlan(
-                seed, rate, servers, fans, seats, shows, buyers, uses, readers, followers, dataBytes, warmUp);
-    }
-
     public OnSalePlan withSubscribers(int toEverything, int toOneShow) {
         return new OnSalePlan(
                 seed, rate, servers, fans, seats, shows, crowd, promoUses, toEverything, toOneShow, dataBytes, warmUp);
