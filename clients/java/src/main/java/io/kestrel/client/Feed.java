@@ -63,7 +63,7 @@ final class Feed<T> {
 
     private final Route route;
     private final Source<T> source;
-    private final int patienceTicks;
+    private final int idleTimeoutTicks;
     private final @Nullable Duration giveUpAfter;
     private final List<T> arrived = new ArrayList<>();
     private long arrivedBytes;
@@ -80,10 +80,10 @@ final class Feed<T> {
     private volatile @Nullable String problem;
 
     /** @param giveUpAfter how long to keep trying while no node serves it; null for ever */
-    Feed(Route route, Source<T> source, int patienceTicks, @Nullable Duration giveUpAfter) {
+    Feed(Route route, Source<T> source, int idleTimeoutTicks, @Nullable Duration giveUpAfter) {
         this.route = route;
         this.source = source;
-        this.patienceTicks = patienceTicks;
+        this.idleTimeoutTicks = idleTimeoutTicks;
         this.giveUpAfter = giveUpAfter;
         route.loop.later(this::begin);
     }
@@ -144,7 +144,7 @@ final class Feed<T> {
         if (leg == null) {
             if (route.loop.ticks() >= resumeAtTick) connect();
         } else if (arrivedBytes < AHEAD_BYTES
-                && ++leg.quietTicks > (long) patienceTicks << Math.min(failuresInARow, 3)) {
+                && ++leg.quietTicks > (long) idleTimeoutTicks << Math.min(failuresInARow, 3)) {
             lose(leg.node, Failures.unavailable(leg.node.address + " has gone silent or fallen behind"));
         }
     }

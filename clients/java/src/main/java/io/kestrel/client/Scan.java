@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of any length, as of one head, fetched as it is consumed. It can be iterated once, and blocks. */
 public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
-    private static final int PATIENCE_TICKS = Loop.ticksIn(3_000);
-    private static final int SINGLE_NODE_PATIENCE_TICKS = Loop.ticksIn(60_000);
+    private static final int IDLE_TIMEOUT_TICKS = Loop.ticksIn(3_000);
+    private static final int SINGLE_NODE_IDLE_TIMEOUT_TICKS = Loop.ticksIn(60_000);
 
     private final Feed<Matches> feed;
     private final Position head;
@@ -37,7 +37,8 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         if (selection.mode() == Selection.Mode.COUNT)
             throw new IllegalArgumentException("a count is read, not scanned");
         Source source = new Source(route, selection, route.notGoingBack(consistency));
-        feed = new Feed<>(route, source, route.triesAgain() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS, timeout);
+        feed = new Feed<>(
+                route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);
         page = Loop.await(feed.take()).orElseThrow();
         head = Objects.requireNonNull(source.head);
     }

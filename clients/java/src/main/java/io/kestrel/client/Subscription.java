@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription implements AutoCloseable {
     /** Nodes report progress twice a second. */
-    private static final int PATIENCE_TICKS = Loop.ticksIn(1_200);
+    private static final int IDLE_TIMEOUT_TICKS = Loop.ticksIn(1_200);
 
-    private static final int SINGLE_NODE_PATIENCE_TICKS = Loop.ticksIn(30_000);
+    private static final int SINGLE_NODE_IDLE_TIMEOUT_TICKS = Loop.ticksIn(30_000);
 
     /** It has a thread for each consumer that is busy at the moment. */
     private static final Executor CONSUMERS =
@@ -56,7 +56,7 @@ public final class Subscription implements AutoCloseable {
         feed = new Feed<>(
                 route,
                 new Source(route, query, after, visitor),
-                route.triesAgain() ? PATIENCE_TICKS : SINGLE_NODE_PATIENCE_TICKS,
+                route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS,
                 null);
     }
 

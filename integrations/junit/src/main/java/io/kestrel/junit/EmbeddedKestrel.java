@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** A cluster of one in this process, on loopback and in a temporary folder. It is the same code as any other node. */
 public final class EmbeddedKestrel implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final long HEAP_SHARE_BYTES = 256L << 20;
     private static final int ATTEMPTS = 3;
 
@@ -49,13 +49,13 @@ public final class EmbeddedKestrel implements AutoCloseable {
             undo.push(Gateway.start(node.store(), node.administration(), doors.withEventLoops(1))::close);
             node.administration()
                     .found()
-                    .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                    .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                     .join();
 
             client = KestrelClient.connect(self.grpcAddress());
             undo.push(client::close);
             // A fresh read is answered only once the node leads.
-            client.withTimeout(PATIENCE).count(Query.ALL);
+            client.withTimeout(TIMEOUT).count(Query.ALL);
         } catch (RuntimeException e) {
             close();
             throw e;

@@ -14,12 +14,12 @@ import java.util.Map;
 /** What the health indicators say, in terms that belong to neither version of Spring Boot. */
 record HealthReport(String status, Map<String, Object> details) {
     /** Long enough to sit out a change of leader. */
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     /** A fresh read, since a node's status would be fine even if that node were cut off from the majority. */
     static HealthReport ofCluster(KestrelClient client) {
         try {
-            Position head = client.withTimeout(PATIENCE).read(Read.of()).head();
+            Position head = client.withTimeout(TIMEOUT).read(Read.of()).head();
             return new HealthReport("UP", Map.of("head", head.value()));
         } catch (UnavailableException | InvalidRequestException e) {
             return new HealthReport("DOWN", Map.of("error", String.valueOf(e.getMessage())));

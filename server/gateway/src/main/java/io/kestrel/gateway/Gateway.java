@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A node's two servers, gRPC and HTTP. They decode requests, check their limits, and pass them to the store. */
 public final class Gateway implements AutoCloseable {
-    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
 
     private final List<Transport> transports;
     private final AdmissionControl admission;
@@ -87,7 +87,7 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void close() {
         if (closed.getAndSet(true)) return;
-        admission.drain(DRAIN_PATIENCE);
+        admission.drain(DRAIN_TIMEOUT);
         http.close();
         grpc.close();
         transports.forEach(Transport::close);

@@ -170,7 +170,7 @@ final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public PingResponse presence() {
+    public PingResponse ping() {
         return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3);
     }
 

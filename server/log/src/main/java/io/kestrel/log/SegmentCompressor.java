@@ -113,7 +113,7 @@ public final class SegmentCompressor {
         } catch (DamagedLogException | NoSuchElementException e) {
             return new Outcome.Declined();
         }
-        // Most likely the plain file is damaged, or its offset index. A scrub reports the one and mends the other.
+        // Most likely the plain file is damaged, or its offset index. A scrub reports the one and repairs the other.
         if (catalog.truncations() == truncations) {
             LOG.warn("{} could not be compressed so that it matched the log, and stays as it is", file);
             repair.scrub(segment.firstIndex(), onBytesRead);

@@ -58,7 +58,7 @@ public final class SegmentLog implements AutoCloseable {
     private final LogWriter writer;
     private final LogRepair repair;
     private final SegmentCompressor compressor;
-    private final DiskReserve room;
+    private final DiskReserve reserve;
     private final SyncMark mark;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final CompletableFuture<Throwable> backgroundFailure = new CompletableFuture<>();
@@ -70,9 +70,9 @@ public final class SegmentLog implements AutoCloseable {
         SegmentRewrite.deleteDrafts(directory);
         new RedoRecord(directory).finishAnyBegun();
         var tail = new TailRecovery(directory, options.origin());
-        room = new DiskReserve(directory, options);
-        recovery = tail.carryOut(mark, room);
-        room.check();
+        reserve = new DiskReserve(directory, options);
+        recovery = tail.carryOut(mark, reserve);
+        reserve.check();
 
         if (tail.hasHoles) damage.add(tail.table.segment());
         damage.noteBreak(tail.brokenAtIndex);
@@ -82,7 +82,7 @@ public final class SegmentLog implements AutoCloseable {
         sequentialReads = new SequentialReadDetector(catalog, readersInOrder);
         reader = new LogReader(catalog, sequentialReads, damage, options.origin());
         reader.digestResolver.confirmTheFile();
-        writer = new LogWriter(catalog, reader, options, mark, room, tail.endOffset);
+        writer = new LogWriter(catalog, reader, options, mark, reserve, tail.endOffset);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
         compressor = new SegmentCompressor(catalog, reader, damage, repair);
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
@@ -240,7 +240,7 @@ public final class SegmentLog implements AutoCloseable {
 
     /** False while the disk is full or nearly so. Cheap enough to ask for every append. */
     public boolean hasRoom() {
-        return room.hasRoom();
+        return reserve.hasRoom();
     }
 
     /** How long the write in progress has taken so far; 0 if there is none. */
@@ -266,7 +266,7 @@ public final class SegmentLog implements AutoCloseable {
     /** What the log's own thread does a few times a second. */
     void keepUp() throws IOException {
         try {
-            room.check();
+            reserve.check();
             mark.settle();
             catalog.syncOffsetIndexes();
             catalog.uncacheOldSegments();

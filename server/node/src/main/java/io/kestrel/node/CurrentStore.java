@@ -66,8 +66,8 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
-    public PingResponse presence() {
-        return current.get().presence();
+    public PingResponse ping() {
+        return current.get().ping();
     }
 
     @Override

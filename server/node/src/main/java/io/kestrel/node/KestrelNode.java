@@ -37,7 +37,7 @@ public final class KestrelNode implements AutoCloseable {
     private final Incidents incidents = new Incidents();
     private final MemoryAccount memory = HeapLimits.newAccount();
     private final AtomicBoolean replacing = new AtomicBoolean();
-    private volatile NodeRuntime assembly;
+    private volatile NodeRuntime runtime;
     private boolean closed;
 
     /** @throws StartupException with a message that says what to do */
@@ -64,7 +64,7 @@ public final class KestrelNode implements AutoCloseable {
         lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
         try {
             synchronized (this) {
-                assembly = assemble(new Restart.None());
+                runtime = assemble(new Restart.None());
             }
         } catch (RuntimeException failure) {
             NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
@@ -73,23 +73,23 @@ public final class KestrelNode implements AutoCloseable {
     }
 
     public EventStore store() {
-        return new CurrentStore(() -> assembly.store());
+        return new CurrentStore(() -> runtime.store());
     }
 
     public Administration administration() {
-        return new NodeAdministration(() -> assembly, config.folder());
+        return new NodeAdministration(() -> runtime, config.folder());
     }
 
     LocalState state() {
-        return assembly.state();
+        return runtime.state();
     }
 
     /** A polite stop: hands leadership over, refuses new calls, and answers every call in progress. */
     @Override
     public synchronized void close() {
         closed = true;
-        assembly.consensus().retire();
-        assembly.close();
+        runtime.consensus().retire();
+        runtime.close();
         NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
     }
 
@@ -115,10 +115,10 @@ public final class KestrelNode implements AutoCloseable {
     private synchronized void reassemble(Restart cause) {
         if (closed) return;
         try {
-            assembly.close();
+            runtime.close();
             replacing.set(false);
             if (cause instanceof Restart.SetAside) incidents.suffixSetAside();
-            assembly = assemble(cause);
+            runtime = assemble(cause);
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);
         }

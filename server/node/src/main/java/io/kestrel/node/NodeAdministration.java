@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implements Administration {
+record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements Administration {
     @Override
     public CompletableFuture<UUID> found() {
         return consensus().found();
@@ -49,27 +49,27 @@ record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implement
 
     @Override
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return assembly.get().store().appends().changeRule(change, caller);
+        return runtime.get().store().appends().changeRule(change, caller);
     }
 
     @Override
     public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
-        return assembly.get().store().reads().checkRule(rule, afterTag, caller);
+        return runtime.get().store().reads().checkRule(rule, afterTag, caller);
     }
 
     @Override
     public CompletableFuture<Verification> verify() {
-        return assembly.get().healing().verify();
+        return runtime.get().healing().verify();
     }
 
     @Override
     public BatchPage batchesAfter(byte[] head) {
-        return LogExport.after(assembly.get().state(), head);
+        return LogExport.after(runtime.get().state(), head);
     }
 
     @Override
     public CompletableFuture<List<NodeStatus>> survey() {
-        return assembly.get().survey().ask();
+        return runtime.get().survey().ask();
     }
 
     @Override
@@ -83,6 +83,6 @@ record NodeAdministration(Supplier<NodeRuntime> assembly, Path folder) implement
     }
 
     private Consensus consensus() {
-        return assembly.get().consensus();
+        return runtime.get().consensus();
     }
 }

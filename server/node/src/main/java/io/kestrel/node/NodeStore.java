@@ -73,8 +73,8 @@ record NodeStore(
     }
 
     @Override
-    public PingResponse presence() {
-        return report.presence();
+    public PingResponse ping() {
+        return report.ping();
     }
 
     @Override

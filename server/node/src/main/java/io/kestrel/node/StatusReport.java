@@ -58,7 +58,7 @@ record StatusReport(
                 details(progress));
     }
 
-    PingResponse presence() {
+    PingResponse ping() {
         return new PingResponse(
                 id, state.readiness().isReady(), consensus.role() == NodeStatus.Role.LEADER, consensus.term());
     }

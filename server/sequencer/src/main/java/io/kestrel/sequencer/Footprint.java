@@ -65,7 +65,7 @@ final class Footprint {
         watchesTagsOnly = tagsOnly;
 
         int sum = 0;
-        for (String name : names) sum += weigh(name);
+        for (String name : names) sum += weightOf(name);
         weight = sum;
     }
 
@@ -73,7 +73,7 @@ final class Footprint {
         return names[names.length - 1];
     }
 
-    static int weigh(String name) {
+    static int weightOf(String name) {
         return 1 + name.length() / CHARS_A_NAME;
     }
 

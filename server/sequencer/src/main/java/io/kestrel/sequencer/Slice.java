@@ -69,7 +69,7 @@ final class Slice {
 
     void close(String key, Declined answer) {
         closed.put(key, answer);
-        names += CLOSED_KEY_WEIGHT + Footprint.weigh(key) + Footprint.weigh(answer.tag());
+        names += CLOSED_KEY_WEIGHT + Footprint.weightOf(key) + Footprint.weightOf(answer.tag());
     }
 
     Committed add(Footprint append) {

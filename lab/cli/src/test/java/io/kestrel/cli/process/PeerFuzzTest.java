@@ -101,7 +101,9 @@ class PeerFuzzTest extends RealProcessTest {
                 new Sample(PeerServices.FEED, feedRequest(Wish.ENTRIES, start)),
                 new Sample(PeerServices.FEED, feedRequest(Wish.PLACE, tip)),
                 new Sample(PeerServices.FEED, feedRequest(Wish.COMPARISON, tip)),
-                new Sample(PeerServices.CENSUS, branch(new Encoder().text("n9")).toBytes()),
+                new Sample(
+                        PeerServices.SUBTREE_SUMMARY,
+                        branch(new Encoder().text("n9")).toBytes()),
                 new Sample(PeerServices.APPEND, append()),
                 new Sample(PeerServices.RELAYED_APPEND, append()),
                 new Sample(PeerServices.APPEND, forwarded(GROUP, ToWire.group(Group.of(limited)))),

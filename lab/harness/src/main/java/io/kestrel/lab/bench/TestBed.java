@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster under measurement, with the client threads, the instruments and the ledger that a load on it needs. */
 public final class TestBed implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int PROCESSES_PLOTTED = 6;
 
     private final ClientRuntime runtime;
@@ -62,7 +62,7 @@ public final class TestBed implements AutoCloseable {
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
         processes = new ProcessUse(this::pids, this::allocatedBytes);
-        observer = newClient(PATIENCE);
+        observer = newClient(TIMEOUT);
         ledger = new Ledger(observer.read(NodeCopy.HEAD).head());
         plotProcesses();
         // A node's first scrape loads classes, which must not happen just as a measurement begins.
@@ -184,7 +184,7 @@ public final class TestBed implements AutoCloseable {
                 .toList();
         var audit = new LogAudit(ledger, copies, new TicketRules(rules));
         timeline.rate(Chart.RATE, "events audited", audit::eventsRead);
-        return audit.run(PATIENCE);
+        return audit.run(TIMEOUT);
     }
 
     @Override

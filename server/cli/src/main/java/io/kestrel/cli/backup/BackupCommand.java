@@ -52,7 +52,7 @@ public final class BackupCommand implements Runnable {
     /** A segment is gathered in memory. */
     private static final long SEGMENT_BYTES = 32 << 20;
 
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     @Parameters(
             paramLabel = "PLACE",
@@ -84,7 +84,7 @@ public final class BackupCommand implements Runnable {
                 return;
             }
             try (ObjectStore store = place.open()) {
-                if (checkOnly) checkOnly(Archive.open(store, PATIENCE));
+                if (checkOnly) checkOnly(Archive.open(store, TIMEOUT));
                 else backUp(store);
             }
         });
@@ -122,10 +122,10 @@ public final class BackupCommand implements Runnable {
             history = client.history().orElseGet(() -> Objects.requireNonNull(status.history()));
             addresses = BatchSource.addressesOf(connection, status);
         }
-        Archive archive = Archive.of(history, Archive.Kind.BACKUP, store, PATIENCE);
+        Archive archive = Archive.of(history, Archive.Kind.BACKUP, store, TIMEOUT);
         Fingerprint earlier = ArchiveReader.endOf(archive.log());
         var appender = new BatchAppender(archive.log(), earlier, SEGMENT_BYTES);
-        try (var source = new BatchSource(connection, addresses, history, connection.timeoutOr(PATIENCE))) {
+        try (var source = new BatchSource(connection, addresses, history, connection.timeoutOr(TIMEOUT))) {
             fetch(source, appender, target);
         }
         ChainHead head = checkLog(archive, quick ? earlier : ArchiveReader.START);

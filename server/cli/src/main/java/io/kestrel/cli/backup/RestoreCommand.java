@@ -52,7 +52,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class RestoreCommand implements Runnable {
     /** A restore takes hours, and must outlast a bucket's bad minutes. */
-    private static final Duration PATIENCE = Duration.ofMinutes(10);
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     @Parameters(paramLabel = "PLACE", description = "The archive or the backup: " + ArchiveLocation.FORMS + ".")
     ArchiveLocation place;
@@ -104,7 +104,7 @@ public final class RestoreCommand implements Runnable {
         try (ObjectStore store = place.open()) {
             Filling filling = EarlierFormat.folderAt(place) instanceof Path backup
                     ? fromEarlierFormat(backup)
-                    : fromArchive(Archive.open(store, PATIENCE));
+                    : fromArchive(Archive.open(store, TIMEOUT));
             if (data != null) {
                 Restored restored = fillAll(List.of(data), filling);
                 report(restored, "Do the same on every other voter, start them all, and run 'kestrel init' once.");

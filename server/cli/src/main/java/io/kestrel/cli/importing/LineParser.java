@@ -73,7 +73,7 @@ final class LineParser {
                 throw malformed("line", "has more after its event; give each a line of its own");
             return event;
         } catch (JsonProcessingException e) {
-            throw malformed("line", "is not valid JSON: " + echo(String.valueOf(e.getOriginalMessage())));
+            throw malformed("line", "is not valid JSON: " + excerpt(String.valueOf(e.getOriginalMessage())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -94,7 +94,7 @@ final class LineParser {
         while (json.nextToken() == JsonToken.FIELD_NAME) {
             String field = json.currentName();
             int number = FIELDS.indexOf(field);
-            if (number < 0) throw malformed(echo(field), "is not a known field; use " + String.join(", ", FIELDS));
+            if (number < 0) throw malformed(excerpt(field), "is not a known field; use " + String.join(", ", FIELDS));
             if ((seen & (1 << number)) != 0) throw malformed(field, "is given twice");
             seen |= 1 << number;
             if (json.nextToken() == JsonToken.VALUE_NULL) continue;
@@ -157,7 +157,8 @@ final class LineParser {
         while (json.nextFieldName() instanceof String name) {
             json.nextToken();
             expect(json, JsonToken.VALUE_STRING, "metadata", "an object of strings");
-            if (metadata.put(name, json.getText()) != null) throw malformed("metadata", "has " + echo(name) + " twice");
+            if (metadata.put(name, json.getText()) != null)
+                throw malformed("metadata", "has " + excerpt(name) + " twice");
             Limits.validateMetadataCount(metadata.size());
         }
         return metadata;
@@ -190,7 +191,7 @@ final class LineParser {
         if (json.currentToken() != token) throw malformed(field, "must be " + wanted);
     }
 
-    private static String echo(String text) {
+    private static String excerpt(String text) {
         return EventFormat.printable(text.length() > LONGEST_ECHO ? text.substring(0, LONGEST_ECHO) + "..." : text);
     }
 }

@@ -142,7 +142,7 @@ public final class LocalCluster implements AutoCloseable {
         if (founded) return;
         var refusal = new AtomicReference<>("not every node answers");
         Waiting.untilTrue(
-                Waiting.PATIENCE,
+                Waiting.TIMEOUT,
                 () -> tryToFound(refusal),
                 () -> "Cannot found the cluster: " + refusal + "\n" + describe());
         founded = true;
@@ -151,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for every node but those killed or stopped on purpose. Fails at once if one ends by itself. */
     public void awaitReady() {
-        awaitReady(Waiting.PATIENCE);
+        awaitReady(Waiting.TIMEOUT);
     }
 
     public void awaitReady(Duration limit) {
@@ -175,7 +175,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until there is one. */
     public LocalNode leader() {
-        return Waiting.until(Waiting.PATIENCE, this::findLeader, () -> "There is still no leader.\n" + describe());
+        return Waiting.until(Waiting.TIMEOUT, this::findLeader, () -> "There is still no leader.\n" + describe());
     }
 
     public List<LocalNode> followers() {

@@ -173,7 +173,7 @@ public final class LocalNode {
 
     public NodeStatus await(String what, Predicate<NodeStatus> condition) {
         return Waiting.until(
-                Waiting.PATIENCE,
+                Waiting.TIMEOUT,
                 () -> {
                     requireAlive();
                     return status().filter(condition);
@@ -184,7 +184,7 @@ public final class LocalNode {
     /** Waits for the process to end by itself, and returns its exit code. */
     public int awaitExit() {
         Process current = running();
-        Waiting.untilTrue(Waiting.PATIENCE, () -> !current.isAlive(), () -> id() + " is still running. " + describe());
+        Waiting.untilTrue(Waiting.TIMEOUT, () -> !current.isAlive(), () -> id() + " is still running. " + describe());
         return current.exitValue();
     }
 

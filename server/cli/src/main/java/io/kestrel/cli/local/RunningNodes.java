@@ -34,7 +34,7 @@ public final class RunningNodes {
             awaitEnd(processes, POLITE_STOP);
         } catch (ClusterException stillRunning) {
             processes.forEach(ProcessHandle::destroyForcibly);
-            awaitEnd(processes, Waiting.PATIENCE);
+            awaitEnd(processes, Waiting.TIMEOUT);
         }
         return processes.size();
     }

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Polls for something that other processes bring about. */
 final class Waiting {
     /** Generous, because a wait that ends well ends at once, and a busy machine is no failure. */
-    static final Duration PATIENCE = Duration.ofMinutes(2);
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration POLL = Duration.ofMillis(25);
 

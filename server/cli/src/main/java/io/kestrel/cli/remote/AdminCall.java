@@ -29,8 +29,8 @@ final class AdminCall {
     }
 
     void askAnyNode(String what, Consumer<Admin> request) {
-        ClusterProbe survey = ClusterProbe.of(connection);
-        ask(survey, survey.bestInformed().orElseThrow().node(), what, request);
+        ClusterProbe probe = ClusterProbe.of(connection);
+        ask(probe, probe.bestInformed().orElseThrow().node(), what, request);
     }
 
     /** For a request that the cluster may turn down for the moment, as it does during an election, and that is safe to repeat. */
@@ -47,8 +47,8 @@ final class AdminCall {
         }
     }
 
-    void ask(ClusterProbe survey, String id, String what, Consumer<Admin> request) {
-        String address = survey.addressOf(id)
+    void ask(ClusterProbe probe, String id, String what, Consumer<Admin> request) {
+        String address = probe.addressOf(id)
                 .orElseThrow(() -> new CommandFailure(
                         ExitCode.UNAVAILABLE,
                         id + " does not answer. Start it, or give its gRPC address with --connect."));

@@ -26,15 +26,15 @@ public final class BatchSource implements AutoCloseable {
     private final ClientRuntime runtime = ClientRuntime.start(1);
     private final List<NodeHandle> nodes;
     private final UUID history;
-    private final Duration patience;
+    private final Duration timeout;
     private int current;
 
-    public BatchSource(ConnectOptions connection, List<String> addresses, UUID history, Duration patience) {
+    public BatchSource(ConnectOptions connection, List<String> addresses, UUID history, Duration timeout) {
         this.nodes = addresses.stream()
                 .map(address -> connection.openNode(runtime, address))
                 .toList();
         this.history = history;
-        this.patience = patience;
+        this.timeout = timeout;
     }
 
     /** Those that the operator gave come first. */
@@ -51,7 +51,7 @@ public final class BatchSource implements AutoCloseable {
 
     /** The batches that follow {@code head}. There are none if it is the node's head too, which will not do if more {@code mustFollow}. */
     public Page after(ChainHead head, boolean mustFollow, boolean fresh) {
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (int tries = 1; ; tries++) {
             NodeHandle node = nodes.get(current);
             try {

@@ -31,20 +31,20 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers) {
     static ClusterProbe of(ConnectOptions connection) {
         Duration timeout = connection.timeoutOr(TIMEOUT);
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
-        var survey = new ClusterProbe(answers);
+        var probe = new ClusterProbe(answers);
         Credentials credentials = connection.credentials();
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
             answers.putAll(ask(runtime, credentials, connection.addresses(), timeout));
-            for (List<String> next = survey.notYetAsked(); !next.isEmpty(); next = survey.notYetAsked())
+            for (List<String> next = probe.notYetAsked(); !next.isEmpty(); next = probe.notYetAsked())
                 answers.putAll(ask(runtime, credentials, next, timeout));
         }
-        if (survey.statuses().isEmpty()) {
+        if (probe.statuses().isEmpty()) {
             throw new CommandFailure(
                     ExitCode.UNAVAILABLE,
                     "No node answers at " + String.join(", ", answers.keySet())
                             + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect.");
         }
-        return survey;
+        return probe;
     }
 
     /** No node knows all read replicas, so they are found by walking down their tree. */

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 
 /** Prints the history with its idempotency keys. Reads never show those, so it fetches the log's batches, as an admin may. */
 record Export(ConnectOptions connection, Output output) {
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     /** Not zero, which a node would take for the start of the log. */
     private static final ChainHash UNKNOWN_HASH = new ChainHash(-1, -1);
@@ -43,7 +43,7 @@ record Export(ConnectOptions connection, Output output) {
                     connection,
                     BatchSource.addressesOf(connection, client.status()),
                     history,
-                    connection.timeoutOr(PATIENCE));
+                    connection.timeoutOr(TIMEOUT));
         }
         try (source) {
             // This is later than every real head at that position, so the first batch is the one with the next event.

@@ -43,8 +43,8 @@ public final class MemberCommand {
             sortOptions = false,
             description = "Show the voters, and each read replica's parent, depth and lag in events.")
     void list(@Mixin ConnectOptions connection, @Mixin Output output) {
-        ClusterProbe survey = ClusterProbe.of(connection);
-        output.result(() -> describe(survey), () -> toJson(survey));
+        ClusterProbe probe = ClusterProbe.of(connection);
+        output.result(() -> describe(probe), () -> toJson(probe));
     }
 
     @Command(
@@ -127,14 +127,14 @@ public final class MemberCommand {
             @Mixin Output output) {
         if (all && (named != null || acceptLoss))
             throw CommandFailure.invalid("--all takes no ID, and a loss is accepted for one node at a time.");
-        ClusterProbe survey = ClusterProbe.of(connection);
+        ClusterProbe probe = ClusterProbe.of(connection);
         if (all) {
-            done(output, vouchForAll(survey, new AdminCall(connection, output)));
+            done(output, vouchForAll(probe, new AdminCall(connection, output)));
             return;
         }
-        String id = named != null ? named : theOneNodeAt(connection.addresses(), survey);
+        String id = named != null ? named : theOneNodeAt(connection.addresses(), probe);
         new AdminCall(connection, output)
-                .ask(survey, id, "vouching for " + id, acceptLoss ? Admin::vouchAcceptingLoss : Admin::vouch);
+                .ask(probe, id, "vouching for " + id, acceptLoss ? Admin::vouchAcceptingLoss : Admin::vouch);
         done(
                 output,
                 acceptLoss
@@ -143,14 +143,14 @@ public final class MemberCommand {
     }
 
     /** A voter that knows of a loss is passed over: the others may be enough without it. */
-    private static String vouchForAll(ClusterProbe survey, AdminCall call) {
-        List<String> doubted = withStanding(survey, "unconfirmed");
-        List<String> lost = withStanding(survey, "lost_data");
+    private static String vouchForAll(ClusterProbe probe, AdminCall call) {
+        List<String> doubted = withStanding(probe, "unconfirmed");
+        List<String> lost = withStanding(probe, "lost_data");
         List<String> lines = new ArrayList<>();
         boolean refused = false;
         for (String id : doubted) {
             try {
-                call.ask(survey, id, "vouching for " + id, Admin::vouch);
+                call.ask(probe, id, "vouching for " + id, Admin::vouch);
                 lines.add(id + "'s disk is trusted.");
             } catch (CommandFailure refusal) {
                 lines.add(String.valueOf(refusal.getMessage()));
@@ -162,20 +162,20 @@ public final class MemberCommand {
         return lines.isEmpty() ? "Every voter that is running counts already." : String.join("\n", lines);
     }
 
-    private static List<String> withStanding(ClusterProbe survey, String standing) {
-        return survey.voters().stream()
-                .flatMap(voter -> survey.statusOf(voter.id()).stream())
+    private static List<String> withStanding(ClusterProbe probe, String standing) {
+        return probe.voters().stream()
+                .flatMap(voter -> probe.statusOf(voter.id()).stream())
                 .filter(status -> standing.equals(status.details().get("standing")))
                 .map(NodeStatus::node)
                 .toList();
     }
 
-    private static String theOneNodeAt(List<String> addresses, ClusterProbe survey) {
+    private static String theOneNodeAt(List<String> addresses, ClusterProbe probe) {
         if (addresses.size() != 1)
             throw CommandFailure.invalid(
                     "Say which node you vouch for, as in 'kestrel member vouch n2', or use --all.");
-        // A survey learns of other nodes only from this one, so it has answered.
-        return survey.answers()
+        // A probe learns of other nodes only from this one, so it has answered.
+        return probe.answers()
                 .getOrDefault(addresses.getFirst(), Optional.empty())
                 .orElseThrow()
                 .node();
@@ -196,59 +196,59 @@ public final class MemberCommand {
                 () -> JsonNodeFactory.instance.objectNode().put("done", true).put("message", text));
     }
 
-    private static String describe(ClusterProbe survey) {
+    private static String describe(ClusterProbe probe) {
         var table = new Table("NODE", "STATE", "PEER", "GRPC", "HTTP");
-        for (Member member : survey.voters()) {
+        for (Member member : probe.voters()) {
             table.add(
                     member.id(),
-                    state(survey, member),
+                    state(probe, member),
                     member.peerAddress(),
                     member.grpcAddress(),
                     member.httpAddress());
         }
-        if (survey.replicas().isEmpty()) return table.toString();
+        if (probe.replicas().isEmpty()) return table.toString();
         var replicas = new Table("REPLICA", "STATE", "GRPC", "PARENT", "DEPTH", "LAG");
-        for (NodeStatus status : survey.replicas()) {
+        for (NodeStatus status : probe.replicas()) {
             TreeStatus place = TreeStatus.of(status);
             replicas.add(
                     status.node(),
                     status.ready() ? "ready" : "not ready",
-                    survey.addressOf(status.node()).orElse("?"),
+                    probe.addressOf(status.node()).orElse("?"),
                     Objects.requireNonNullElse(place.parent(), "-"),
                     place.depth(),
-                    survey.lagOf(status));
+                    probe.lagOf(status));
         }
         return table + "\n\n" + replicas;
     }
 
-    private static JsonNode toJson(ClusterProbe survey) {
+    private static JsonNode toJson(ClusterProbe probe) {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         ArrayNode members = json.putArray("members");
-        for (Member member : survey.voters()) {
+        for (Member member : probe.voters()) {
             members.addObject()
                     .put("id", member.id())
                     .put("voter", member.voter())
-                    .put("state", state(survey, member))
+                    .put("state", state(probe, member))
                     .put("peer", member.peerAddress())
                     .put("grpc", member.grpcAddress())
                     .put("http", member.httpAddress());
         }
         ArrayNode replicas = json.putArray("replicas");
-        for (NodeStatus status : survey.replicas()) {
+        for (NodeStatus status : probe.replicas()) {
             TreeStatus place = TreeStatus.of(status);
             replicas.addObject()
                     .put("id", status.node())
                     .put("ready", status.ready())
-                    .put("grpc", survey.addressOf(status.node()).orElse(null))
+                    .put("grpc", probe.addressOf(status.node()).orElse(null))
                     .put("parent", place.parent())
                     .put("depth", place.depth())
-                    .put("lagEvents", survey.lagOf(status));
+                    .put("lagEvents", probe.lagOf(status));
         }
         return json;
     }
 
-    private static String state(ClusterProbe survey, Member member) {
-        return survey.statusOf(member.id())
+    private static String state(ClusterProbe probe, Member member) {
+        return probe.statusOf(member.id())
                 .map(status -> status.ready() ? status.role().name().toLowerCase(Locale.ROOT) : "not ready")
                 .orElse("unreachable");
     }

@@ -41,14 +41,14 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ClusterProbe survey = ClusterProbe.of(connection);
-        output.result(() -> describe(survey), () -> toJson(survey));
-        return survey.hasLeader() ? ExitCode.OK : ExitCode.UNAVAILABLE;
+        ClusterProbe probe = ClusterProbe.of(connection);
+        output.result(() -> describe(probe), () -> toJson(probe));
+        return probe.hasLeader() ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 
-    private static String describe(ClusterProbe survey) {
+    private static String describe(ClusterProbe probe) {
         var table = new Table("NODE", "GRPC", "ROLE", "READY", "TERM", "HEAD", "RELEASE", "DISK FULL IN");
-        survey.answers()
+        probe.answers()
                 .forEach((address, answer) -> answer.ifPresentOrElse(
                         status -> table.add(
                                 status.node(),
@@ -59,18 +59,18 @@ public final class StatusCommand implements Callable<Integer> {
                                 status.head(),
                                 status.details().getOrDefault("release", "?"),
                                 diskFullIn(status)),
-                        () -> table.add(idAt(survey, address), address, "unreachable", "no", "-", "-", "-", "-")));
-        for (Member member : survey.voters()) {
-            if (member.grpcAddress().isEmpty() && survey.statusOf(member.id()).isEmpty())
+                        () -> table.add(idAt(probe, address), address, "unreachable", "no", "-", "-", "-", "-")));
+        for (Member member : probe.voters()) {
+            if (member.grpcAddress().isEmpty() && probe.statusOf(member.id()).isEmpty())
                 table.add(member.id(), "?", "not heard from", "no", "-", "-", "-", "-");
         }
         return table
-                + survey.statuses().stream()
+                + probe.statuses().stream()
                         .filter(status -> status.waitingFor() != null)
                         .map(status -> "\n\n" + status.node() + (status.ready() ? " is waiting: " : " is not ready: ")
                                 + status.waitingFor())
                         .collect(Collectors.joining())
-                + survey.statuses().stream().flatMap(StatusCommand::warnings).collect(Collectors.joining());
+                + probe.statuses().stream().flatMap(StatusCommand::warnings).collect(Collectors.joining());
     }
 
     private static String diskFullIn(NodeStatus status) {
@@ -88,17 +88,17 @@ public final class StatusCommand implements Callable<Integer> {
                 : Stream.empty();
     }
 
-    private static JsonNode toJson(ClusterProbe survey) {
+    private static JsonNode toJson(ClusterProbe probe) {
         var mapper = new ObjectMapper();
-        NodeStatus best = survey.bestInformed().orElseThrow();
+        NodeStatus best = probe.bestInformed().orElseThrow();
         ObjectNode json = mapper.createObjectNode()
                 .put("leader", best.leader())
                 .put("head", best.head().value())
                 .put("history", Objects.toString(best.history(), null));
         ArrayNode nodes = json.putArray("nodes");
-        survey.answers().forEach((address, answer) -> {
+        probe.answers().forEach((address, answer) -> {
             ObjectNode node = nodes.addObject()
-                    .put("node", answer.map(NodeStatus::node).orElseGet(() -> idAt(survey, address)))
+                    .put("node", answer.map(NodeStatus::node).orElseGet(() -> idAt(probe, address)))
                     .put("grpc", address)
                     .put("reachable", answer.isPresent())
                     .put("ready", answer.filter(NodeStatus::ready).isPresent());
@@ -116,8 +116,8 @@ public final class StatusCommand implements Callable<Integer> {
         return status.role().name().toLowerCase(Locale.ROOT);
     }
 
-    private static String idAt(ClusterProbe survey, String address) {
-        return survey.voters().stream()
+    private static String idAt(ClusterProbe probe, String address) {
+        return probe.voters().stream()
                 .filter(member -> member.grpcAddress().equals(address))
                 .map(Member::id)
                 .findAny()

@@ -112,24 +112,24 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private boolean checkCluster() {
-        ClusterProbe survey = ClusterProbe.of(connection);
+        ClusterProbe probe = ClusterProbe.of(connection);
         var ids = new TreeSet<String>();
-        survey.voters().forEach(member -> ids.add(member.id()));
-        survey.statuses().forEach(status -> ids.add(status.node()));
+        probe.voters().forEach(member -> ids.add(member.id()));
+        probe.statuses().forEach(status -> ids.add(status.node()));
         boolean sound = true;
         for (String id : ids) {
-            Verification found = inHistory(verify(survey, id), survey);
+            Verification found = inHistory(verify(probe, id), probe);
             output.result(() -> describe(found), () -> toJson(found));
             sound &= found.isSound();
         }
         return sound;
     }
 
-    private Verification verify(ClusterProbe survey, String id) {
+    private Verification verify(ClusterProbe probe, String id) {
         var result = new CompletableFuture<Verification>();
         try {
             new AdminCall(connection, output)
-                    .ask(survey, id, id + " is reading its data", admin -> result.complete(admin.verify()));
+                    .ask(probe, id, id + " is reading its data", admin -> result.complete(admin.verify()));
             return result.join();
         } catch (CommandFailure | UnavailableException failure) {
             return new Verification(
@@ -144,9 +144,9 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     /** Nodes of two histories do not compare chains, so each side could find itself sound. */
-    private static Verification inHistory(Verification found, ClusterProbe survey) {
-        UUID clusters = survey.bestInformed().map(NodeStatus::history).orElse(null);
-        UUID own = survey.statusOf(found.node()).map(NodeStatus::history).orElse(null);
+    private static Verification inHistory(Verification found, ClusterProbe probe) {
+        UUID clusters = probe.bestInformed().map(NodeStatus::history).orElse(null);
+        UUID own = probe.statusOf(found.node()).map(NodeStatus::history).orElse(null);
         if (clusters == null || own == null || own.equals(clusters)) return found;
         List<String> problems = new ArrayList<>(found.problems());
         problems.add("it holds history %s, and other nodes hold %s".formatted(own, clusters));

@@ -23,7 +23,7 @@ public final class AuditLog {
     private final Consumer<String> log;
     private final LongSupplier nanoTime;
 
-    /** By token, so that a flood of strangers cannot hide what the holder of a token tries. */
+    /** By token, so that a flood of unauthenticated calls cannot hide what the holder of a token tries. */
     private final Map<String, RateLimit> denials = new ConcurrentHashMap<>();
 
     private final Map<String, RateLimit> backups = new ConcurrentHashMap<>();
@@ -37,9 +37,9 @@ public final class AuditLog {
         this.nanoTime = nanoTime;
     }
 
-    /** @param pass null if the caller showed no token that this node knows */
-    public void denied(@Nullable TokenState pass, String call, @Nullable SocketAddress from, String reason) {
-        String holder = pass == null ? "a caller with no known token" : pass.holder();
+    /** @param token null if the caller showed no token that this node knows */
+    public void denied(@Nullable TokenState token, String call, @Nullable SocketAddress from, String reason) {
+        String holder = token == null ? "a caller with no known token" : token.holder();
         long skipped = denials.computeIfAbsent(holder, _ -> new RateLimit(DENIALS_PER_WINDOW))
                 .tryAcquire(nanoTime.getAsLong());
         if (skipped < 0) return;
@@ -54,7 +54,7 @@ public final class AuditLog {
 
     void adminCall(Permit permit, String arguments) {
         if (permit.call().equals(BACKUP)) {
-            RateLimit limit = backups.computeIfAbsent(permit.pass().holder(), _ -> new RateLimit(1));
+            RateLimit limit = backups.computeIfAbsent(permit.token().holder(), _ -> new RateLimit(1));
             if (limit.tryAcquire(nanoTime.getAsLong()) >= 0) log.accept("Backup by " + who(permit));
             return;
         }
@@ -69,7 +69,7 @@ public final class AuditLog {
     }
 
     private static String who(Permit permit) {
-        return permit.pass().holder() + " at " + host(permit.from());
+        return permit.token().holder() + " at " + host(permit.from());
     }
 
     private static String host(@Nullable SocketAddress address) {

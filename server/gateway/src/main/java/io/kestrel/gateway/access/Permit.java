@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param call the method or route, as the audit log names it
  */
 public record Permit(
-        TokenState pass,
+        TokenState token,
         Grant needed,
         String call,
         @Nullable SocketAddress from,
@@ -25,9 +25,9 @@ public record Permit(
     /** For one request of a stream that carries several kinds. */
     public void require(Grant grant) {
         try {
-            pass.require(grant);
+            token.require(grant);
         } catch (InvalidRequestException denial) {
-            audit.denied(pass, call, from, String.valueOf(denial.getMessage()));
+            audit.denied(token, call, from, String.valueOf(denial.getMessage()));
             throw denial;
         }
     }

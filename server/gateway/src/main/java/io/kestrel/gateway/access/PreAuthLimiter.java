@@ -15,30 +15,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where each new connection waits until it has sent a request with a good token. Until then it has little time and
- * shares little memory, and when that runs out it is the strangers who leave, never those who were let in.
+ * shares little memory, and when that runs out these connections are closed, never authenticated ones.
  */
 @ChannelHandler.Sharable
 public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
     /** What TLS and HTTP/2 keep for a connection that has sent nothing. */
     public static final int CONNECTION_BYTES = 64 << 10;
 
-    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(15);
     private static final int MOST_BYTES = 1 << 20;
     private static final int LEAST_ROOM = 512;
 
     private final int mostConnections;
-    private final PreAuthConnections<Visitor> strangers;
+    private final PreAuthConnections<PendingConnection> unauthenticated;
     private final AtomicInteger admitted = new AtomicInteger();
 
     public PreAuthLimiter(int mostConnections, long bytes) {
         this.mostConnections = mostConnections;
         long room = Math.min(Math.max(LEAST_ROOM, bytes / CONNECTION_BYTES), mostConnections);
-        this.strangers = new PreAuthConnections<>(room * CONNECTION_BYTES, Visitor::dismiss);
+        this.unauthenticated = new PreAuthConnections<>(room * CONNECTION_BYTES, PendingConnection::disconnect);
     }
 
     /** The connection has sent a request that passed. Call it on the connection's event loop. Later calls do nothing. */
     public void admit(Channel connection) {
-        if (connection.pipeline().get(Visitor.class) instanceof Visitor pending) pending.admit();
+        if (connection.pipeline().get(PendingConnection.class) instanceof PendingConnection pending) pending.admit();
     }
 
     /** On a listener's pipeline, what is read is a new connection. */
@@ -49,26 +49,27 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
             channel.unsafe().closeForcibly();
             return;
         }
-        channel.pipeline().addFirst(new Visitor(channel, remote));
+        channel.pipeline().addFirst(new PendingConnection(channel, remote));
         context.fireChannelRead(channel);
     }
 
     /** First in its connection's pipeline until it is admitted, and used only on that connection's event loop. */
-    private final class Visitor extends ChannelInboundHandlerAdapter {
+    private final class PendingConnection extends ChannelInboundHandlerAdapter {
         private final Channel channel;
         private final InetSocketAddress remote;
         private @Nullable Future<?> deadline;
         private long sentBytes;
 
-        Visitor(Channel channel, InetSocketAddress remote) {
+        PendingConnection(Channel channel, InetSocketAddress remote) {
             this.channel = channel;
             this.remote = remote;
         }
 
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
-            deadline = context.executor().schedule(this::dismiss, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-            strangers.enter(this, remote.getAddress(), CONNECTION_BYTES);
+            deadline = context.executor()
+                    .schedule(this::disconnect, AUTHENTICATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            unauthenticated.enter(this, remote.getAddress(), CONNECTION_BYTES);
         }
 
         @Override
@@ -79,13 +80,13 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
             if (context.isRemoved()) return;
             // Refusals that it does not read pile up here.
             long unreadBytes = channel.bytesBeforeWritable();
-            if (sentBytes + unreadBytes > MOST_BYTES) dismiss();
-            else strangers.charge(this, bytes + unreadBytes);
+            if (sentBytes + unreadBytes > MOST_BYTES) disconnect();
+            else unauthenticated.charge(this, bytes + unreadBytes);
         }
 
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
-            strangers.leave(this);
+            unauthenticated.leave(this);
             if (deadline != null) deadline.cancel(false);
         }
 
@@ -95,8 +96,8 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
             channel.closeFuture().addListener(_ -> admitted.decrementAndGet());
         }
 
-        /** From below TLS and HTTP/2, whose polite goodbyes would wait for the stranger. Any thread may call it. */
-        void dismiss() {
+        /** From below TLS and HTTP/2, whose orderly shutdown would wait for the client. Any thread may call it. */
+        void disconnect() {
             ChannelHandlerContext context = channel.pipeline().context(this);
             if (context != null) context.close();
         }

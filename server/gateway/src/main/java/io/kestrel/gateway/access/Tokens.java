@@ -14,7 +14,7 @@ public final class Tokens {
     private static final String SCHEME = "Bearer ";
     private static final Tokens NOT_ASKED_FOR = new Tokens();
 
-    private record Entry(byte[] hash, TokenState pass) {}
+    private record Entry(byte[] hash, TokenState token) {}
 
     private Map<String, TokenState> passesByHash = Map.of();
     private volatile List<Entry> entries = List.of();
@@ -34,7 +34,7 @@ public final class Tokens {
         TokenState found = null;
         // No early exit, so that the time taken says nothing about any hash.
         for (Entry entry : entries) {
-            if (MessageDigest.isEqual(entry.hash, hash)) found = entry.pass;
+            if (MessageDigest.isEqual(entry.hash, hash)) found = entry.token;
         }
         if (found == null) throw unauthenticated("holds no token that this node knows; ask its operator for one");
         return found;
@@ -48,11 +48,11 @@ public final class Tokens {
 
         Map<String, TokenState> earlier = passesByHash;
         Map<String, TokenState> passes = new HashMap<>();
-        earlier.forEach((hash, pass) -> pass.change(byHash.get(hash)));
+        earlier.forEach((hash, token) -> token.change(byHash.get(hash)));
         byHash.forEach((hash, token) -> passes.put(hash, earlier.getOrDefault(hash, TokenState.of(token))));
         passesByHash = passes;
         entries = passes.entrySet().stream()
-                .map(pass -> new Entry(HexFormat.of().parseHex(pass.getKey()), pass.getValue()))
+                .map(token -> new Entry(HexFormat.of().parseHex(token.getKey()), token.getValue()))
                 .toList();
     }
 

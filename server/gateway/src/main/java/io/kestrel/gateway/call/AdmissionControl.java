@@ -45,7 +45,7 @@ public final class AdmissionControl {
 
     private final EventStore store;
     private final MemoryAccount memory;
-    private final Groups strangers;
+    private final Groups anonymous;
     /** Weak, so that a revoked token's entry goes with its last call. */
     private final Map<TokenState, Groups> groupsByToken = new WeakHashMap<>();
     /** Large requests get few cores, however many arrive. */
@@ -76,7 +76,7 @@ public final class AdmissionControl {
     public AdmissionControl(EventStore store) {
         this.store = store;
         this.memory = store.memory();
-        this.strangers = new Groups(memory, false);
+        this.anonymous = new Groups(memory, false);
         this.pages = new PagePool(memory.newGroup(false));
     }
 
@@ -93,12 +93,12 @@ public final class AdmissionControl {
     }
 
     public Client newClient() {
-        return new Client(clients.incrementAndGet(), this, strangers.newShares());
+        return new Client(clients.incrementAndGet(), this, anonymous.newShares());
     }
 
-    synchronized Client.Shares newShares(TokenState pass) {
+    synchronized Client.Shares newShares(TokenState token) {
         return groupsByToken
-                .computeIfAbsent(pass, _ -> new Groups(memory, pass.grants(Grant.APPEND)))
+                .computeIfAbsent(token, _ -> new Groups(memory, token.grants(Grant.APPEND)))
                 .newShares();
     }
 
@@ -146,13 +146,13 @@ public final class AdmissionControl {
         return memory.usedBytes();
     }
 
-    /** A shutdown waits for each request from here until its {@link #dismiss}. */
+    /** A shutdown waits for each request from here until its {@link #markAnswered}. */
     public void admit() {
         if (closing) throw new UnavailableException("this node is shutting down; try another", Duration.ZERO);
         unanswered.increment();
     }
 
-    public void dismiss() {
+    public void markAnswered() {
         unanswered.decrement();
     }
 
@@ -170,9 +170,9 @@ public final class AdmissionControl {
     }
 
     /** Refuses new requests, and waits a while for the answers to those it has let in. */
-    public void drain(Duration patience) {
+    public void drain(Duration timeout) {
         closing = true;
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (unanswered.sum() > 0 && deadlineNanos - System.nanoTime() > 0) LockSupport.parkNanos(1_000_000);
     }
 

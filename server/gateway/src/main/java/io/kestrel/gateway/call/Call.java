@@ -133,7 +133,7 @@ public final class Call {
     /** The answer has been written, or the client has gone. */
     public void end() {
         if (!ended.complete(null)) return;
-        dismiss();
+        markAnswered();
         caller.charge().release();
         LockSupport.unpark(thread);
     }
@@ -298,7 +298,7 @@ public final class Call {
                         admission.store().subscribe(query, after, caller).join();
                 PagePool.Slot slot = openSlot()) {
             // It is never answered, so a shutdown must not wait for it.
-            dismiss();
+            markAnswered();
             ended.thenRun(subscription::close);
             onOpen.run();
             if (liveSink != null) subscription.offerTo(delivery -> offer(delivery, slot, liveSink));
@@ -317,7 +317,7 @@ public final class Call {
     /** Runs {@code poll} at this interval until the call ends. A shutdown does not wait for it. */
     public void repeat(Duration interval, Runnable poll) {
         Charge open = chargeAsStream(0);
-        dismiss();
+        markAnswered();
         try {
             while (true) {
                 poll.run();
@@ -393,8 +393,8 @@ public final class Call {
         if (ended.isDone()) throw new UnavailableException("the call was cancelled", Duration.ZERO);
     }
 
-    private void dismiss() {
-        if (admitted.getAndSet(false)) admission.dismiss();
+    private void markAnswered() {
+        if (admitted.getAndSet(false)) admission.markAnswered();
     }
 
     private static boolean isOpen(AppendResult answer) {

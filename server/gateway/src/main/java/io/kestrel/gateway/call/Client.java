@@ -31,7 +31,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private final long id;
     private final AdmissionControl admission;
     private final Map<TokenState, Shares> sharesByToken = HashMap.newHashMap(1);
-    private final Shares asStranger;
+    private final Shares anonymous;
     private Shares shares;
     /** The first token that had room for it. */
     private @Nullable TokenState owner;
@@ -39,11 +39,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private Charge connection = Charge.NONE;
     private Charge unwritten = Charge.NONE;
 
-    Client(long id, AdmissionControl admission, Shares asStranger) {
+    Client(long id, AdmissionControl admission, Shares anonymous) {
         this.id = id;
         this.admission = admission;
-        this.asStranger = asStranger;
-        this.shares = asStranger;
+        this.anonymous = anonymous;
+        this.shares = anonymous;
     }
 
     public long id() {
@@ -51,12 +51,12 @@ public final class Client extends ChannelInboundHandlerAdapter {
     }
 
     /** From now on it spends this token's part of the account. Returns false if that has no room for another connection. */
-    public boolean identify(TokenState pass) {
-        shares = sharesByToken.computeIfAbsent(pass, admission::newShares);
+    public boolean identify(TokenState token) {
+        shares = sharesByToken.computeIfAbsent(token, admission::newShares);
         if (owner != null) return true;
         connection.release();
         connection = shares.requests().open();
-        if (connection.tryGrow(CONNECTION_BYTES) && admission.connections().tryOpen(pass)) owner = pass;
+        if (connection.tryGrow(CONNECTION_BYTES) && admission.connections().tryOpen(token)) owner = token;
         return owner != null;
     }
 
@@ -82,7 +82,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
         if (owner != null) admission.connections().close(owner);
         connection.release();
         unwritten.release();
-        asStranger.close();
+        anonymous.close();
         sharesByToken.values().forEach(Shares::close);
     }
 

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Weighs the events of a request that is too large for this node to decode, to learn whether any node would take it.
- * Invalid is final, and a copy of a legal request may have committed through a larger node. So it never weighs too much.
+ * Estimates the size of the events of a request that is too large for this node to decode, to learn whether any node would take it.
+ * Invalid is final, and a copy of a legal request may have committed through a larger node. So it never overestimates.
  */
 public final class SizeEstimator {
     private static final int MOST_PARTS = 2 + Limits.TAGS_PER_EVENT + 2 * Limits.METADATA_ENTRIES;

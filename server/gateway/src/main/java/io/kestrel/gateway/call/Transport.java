@@ -42,7 +42,7 @@ public final class Transport implements AutoCloseable {
     /** A request cannot be answered while its connection waits to be accepted, and a busy loop takes few turns. */
     private static final int ACCEPTS_PER_TURN = 128;
 
-    private static final Duration BIND_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration BIND_TIMEOUT = Duration.ofSeconds(2);
     private static final long BIND_RETRY_NANOS = 50_000_000;
 
     private final boolean epoll = Epoll.isAvailable();
@@ -104,7 +104,7 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Opens and closes a socket that connects to nothing. Call it on one of the loops. */
-    public void rehearseASocket(EventLoop loop) {
+    public void warmUpSocket(EventLoop loop) {
         Channel unused = epoll ? new EpollSocketChannel() : new NioSocketChannel();
         loop.register(unused);
         sinceArrival(unused);
@@ -113,7 +113,7 @@ public final class Transport implements AutoCloseable {
 
     /** Tries for a moment, because a process that was just killed may still hold the port. */
     public Channel listen(
-            String protocol, InetSocketAddress address, PreAuthLimiter preAuthLimiter, Consumer<Channel> equip) {
+            String protocol, InetSocketAddress address, PreAuthLimiter preAuthLimiter, Consumer<Channel> initializer) {
         String flag = "--" + protocol.toLowerCase(Locale.ROOT);
         if (address.isUnresolved()) {
             throw new StartupException("The host %s is unknown. Correct %s.".formatted(address.getHostString(), flag));
@@ -126,10 +126,10 @@ public final class Transport implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        equip.accept(channel);
+                        initializer.accept(channel);
                     }
                 });
-        long deadlineNanos = System.nanoTime() + BIND_PATIENCE.toNanos();
+        long deadlineNanos = System.nanoTime() + BIND_TIMEOUT.toNanos();
         while (true) {
             ChannelFuture bound = server.bind(address).awaitUninterruptibly();
             if (bound.isSuccess()) return bound.channel();

@@ -30,7 +30,7 @@ final class ClusterNews {
         if (current == null) return null;
         Leader known = leader;
         if (known == null || !known.member().equals(current)) {
-            known = new Leader(current, current.id().equals(store.presence().node()) ? null : encode(current));
+            known = new Leader(current, current.id().equals(store.ping().node()) ? null : encode(current));
             leader = known;
         }
         return known.fields();

@@ -73,7 +73,7 @@ public final class GrpcServer implements AutoCloseable {
         this.tokens = new TokenCheck(accessControl);
         services.forEach(service -> methods.putAll(service.methods()));
         this.listener = transport.listen(
-                "gRPC", address, accessControl.preAuthLimiter(), channel -> equip(channel, accessControl.tls()));
+                "gRPC", address, accessControl.preAuthLimiter(), channel -> initChannel(channel, accessControl.tls()));
     }
 
     public InetSocketAddress address() {
@@ -88,7 +88,7 @@ public final class GrpcServer implements AutoCloseable {
         connections.close();
     }
 
-    private void equip(Channel channel, @Nullable ServerTls tls) {
+    private void initChannel(Channel channel, @Nullable ServerTls tls) {
         // A frame that is not yet whole keeps the entire buffer that it came in, and each connection may have one.
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2 << 10, HeapLimits.PAGE_BYTES / 32));
@@ -108,7 +108,7 @@ public final class GrpcServer implements AutoCloseable {
                 throw unimplemented("this port speaks gRPC; JSON is on the node's other port");
             if (method == null) throw unimplemented("no such method; use this server's .proto files");
             Permit permit = tokens.check(name, GrpcHeaders.authorization(headers), stream.connection().channel);
-            if (!stream.client().identify(permit.pass())) {
+            if (!stream.client().identify(permit.token())) {
                 stream.connection().goAway();
                 throw AdmissionControl.overloaded();
             }

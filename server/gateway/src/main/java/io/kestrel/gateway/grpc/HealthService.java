@@ -29,7 +29,7 @@ final class HealthService {
 
     private HealthCheckResponse now() {
         return HealthCheckResponse.newBuilder()
-                .setStatus(store.presence().ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING)
+                .setStatus(store.ping().ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING)
                 .build();
     }
 

@@ -137,7 +137,7 @@ final class Http2Connection extends ByteToMessageDecoder {
         Throwable cause =
                 failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof Http2Exception breach) writer.goAway(lastStreamId, breach.error());
-        // What a client gets wrong is not logged, or a stranger could fill the disk.
+        // What a client gets wrong is not logged, or anyone could fill the disk.
         else if (!(cause instanceof IOException) && !failed) LOG.error("A gRPC connection failed", cause);
         failed = true;
         writer.flush();

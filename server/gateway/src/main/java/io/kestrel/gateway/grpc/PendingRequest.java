@@ -90,7 +90,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     }
 
     void release() {
-        if (admitted) admission.dismiss();
+        if (admitted) admission.markAnswered();
         charge.release();
     }
 

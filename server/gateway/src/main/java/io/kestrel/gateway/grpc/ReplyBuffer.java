@@ -77,7 +77,7 @@ final class ReplyBuffer {
     }
 
     void flush() {
-        if (pongDue) writePong(store.presence());
+        if (pongDue) writePong(store.ping());
         RepliesMessage full = message;
         message = null;
         if (full == null) return;
@@ -105,13 +105,13 @@ final class ReplyBuffer {
         unsent.release();
     }
 
-    private void writePong(PingResponse presence) {
+    private void writePong(PingResponse ping) {
         pongDue = false;
         toldHistory = false;
         var pong = Wire.Pong.newBuilder()
-                .setReady(presence.ready())
-                .setIsLeader(presence.leads())
-                .setTerm(presence.term());
+                .setReady(ping.ready())
+                .setIsLeader(ping.leads())
+                .setTerm(ping.term());
         message().add(Wire.Replies.newBuilder().setPong(pong).build());
     }
 

@@ -41,11 +41,11 @@ public final class RequestParser {
                     "is %d bytes, but an append may hold %d; split it".formatted(length, Limits.APPEND_BYTES));
         }
         try {
-            var census = new RequestParser(length > AdmissionControl.LARGE_REQUEST_BYTES);
+            var counter = new RequestParser(length > AdmissionControl.LARGE_REQUEST_BYTES);
             CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
             in.pushLimit(length);
-            census.count(prototype.getDescriptorForType(), in);
-            if (!charge.tryGrow(Charge.ofRequest(length, (long) census.fields + census.messages)))
+            counter.count(prototype.getDescriptorForType(), in);
+            if (!charge.tryGrow(Charge.ofRequest(length, (long) counter.fields + counter.messages)))
                 throw AdmissionControl.overloaded();
             return (M) prototype.getParserForType().parseFrom(bytes, offset, length);
         } catch (IOException e) {

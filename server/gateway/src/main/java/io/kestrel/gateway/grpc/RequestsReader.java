@@ -31,16 +31,16 @@ final class RequestsReader {
         this.bytes = bytes;
         this.in = CodedInputStream.newInstance(bytes);
         try {
-            CodedInputStream survey = CodedInputStream.newInstance(bytes);
+            CodedInputStream firstPass = CodedInputStream.newInstance(bytes);
             int fields = 0;
-            for (int tag = survey.readTag(); tag != 0; tag = survey.readTag()) {
+            for (int tag = firstPass.readTag(); tag != 0; tag = firstPass.readTag()) {
                 if (++fields > MOST_FIELDS)
                     throw InvalidRequestException.tooLarge(
                             "requests", "a message may hold " + MOST_FIELDS + " requests; split it");
                 if (tag == HISTORY_TAG) {
-                    history = survey.readStringRequireUtf8();
+                    history = firstPass.readStringRequireUtf8();
                 } else if (tag == REQUEST_TAG) {
-                    survey.skipField(tag);
+                    firstPass.skipField(tag);
                     remaining++;
                 } else {
                     throw new IOException("Field " + WireFormat.getTagFieldNumber(tag) + " is unknown.");

@@ -43,9 +43,9 @@ final class TokenCheck {
 
     Permit check(String method, @Nullable String authorization, Channel connection) {
         SocketAddress from = connection.remoteAddress();
-        TokenState pass = identify(authorization, method, from);
+        TokenState token = identify(authorization, method, from);
         accessControl.preAuthLimiter().admit(connection);
-        return new Permit(pass, NEEDS.getOrDefault(method, Grant.ADMIN), method, from, accessControl.audit());
+        return new Permit(token, NEEDS.getOrDefault(method, Grant.ADMIN), method, from, accessControl.audit());
     }
 
     private TokenState identify(@Nullable String authorization, String method, @Nullable SocketAddress from) {

@@ -10,7 +10,7 @@ import io.kestrel.gateway.call.SizeEstimator.Part;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Puts the events of a request on a {@link SizeEstimator} without building any of them. UmaDB's have the same shape as ours. */
+/** Passes the events of a request to a {@link SizeEstimator} without building any of them. UmaDB's have the same shape as ours. */
 final class WireSizeEstimator {
     private final byte[] bytes;
     private final int offset;
@@ -24,10 +24,10 @@ final class WireSizeEstimator {
     }
 
     static RuntimeException verdict(Message prototype, byte[] bytes, int offset, int length) {
-        var weighing = new WireSizeEstimator(bytes, offset, length);
+        var walker = new WireSizeEstimator(bytes, offset, length);
         try {
-            weighing.walk(prototype.getDescriptorForType());
-            return weighing.estimator.verdict();
+            walker.walk(prototype.getDescriptorForType());
+            return walker.estimator.verdict();
         } catch (IOException e) {
             return RequestParser.malformed(prototype, e);
         }
@@ -45,7 +45,7 @@ final class WireSizeEstimator {
             if (field.getRealContainingOneof() != null && type.getName().equals("Request"))
                 estimator = new SizeEstimator();
             int outer = in.pushLimit(in.readRawVarint32());
-            if (isEvent) weigh(field.getName());
+            if (isEvent) addField(field.getName());
             else if (field.getType() == FieldDescriptor.Type.MESSAGE) walk(field.getMessageType());
             in.skipRawBytes(in.getBytesUntilLimit());
             in.popLimit(outer);
@@ -53,18 +53,18 @@ final class WireSizeEstimator {
         if (isEvent) estimator.endEvent();
     }
 
-    private void weigh(String field) throws IOException {
+    private void addField(String field) throws IOException {
         int length = in.getBytesUntilLimit();
         switch (field) {
             case "type", "event_type" -> estimator.add(Part.TYPE, 0, length);
             case "data" -> estimator.add(Part.DATA, 0, length);
             case "tags" -> estimator.add(Part.TAG, hashOfNext(length), length);
-            case "metadata" -> weighEntry();
+            case "metadata" -> addEntry();
             default -> {}
         }
     }
 
-    private void weighEntry() throws IOException {
+    private void addEntry() throws IOException {
         int nameHash = hashOfNext(0);
         int nameBytes = 0;
         int valueBytes = 0;

@@ -121,7 +121,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         context.close();
     }
 
-    /** The token is checked before the body arrives, so that a stranger's body is never kept. */
+    /** The token is checked before the body arrives, so that an unauthenticated request's body is never kept. */
     private Upload receive(HttpRequest head) {
         var upload = new Upload(head);
         boolean hasRoom = true;
@@ -129,7 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             accessControl.sites().check(head);
             upload.identifiedAs(accessControl.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
             accessControl.preAuthLimiter().admit(channel);
-            hasRoom = client.identify(upload.pass());
+            hasRoom = client.identify(upload.token());
         } catch (InvalidRequestException denial) {
             if (router.needsNoToken(head)) {
                 upload.identifiedAs(TokenState.ANYONE);
@@ -195,7 +195,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (shed) throw AdmissionControl.waitedTooLong();
             Request request = next.finish();
             Permit permit = new Permit(
-                            next.pass(),
+                            next.token(),
                             router.grantNeededFor(request),
                             nameOf(next.head()),
                             channel.remoteAddress(),

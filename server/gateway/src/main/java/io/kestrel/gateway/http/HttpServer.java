@@ -53,15 +53,16 @@ public final class HttpServer implements AutoCloseable {
                 Tokens.notAskedFor(),
                 accessControl.sites(),
                 accessControl.audit());
-        HttpWarmUp.run(transport, channel -> equip(channel, open, admission, router));
+        HttpWarmUp.run(transport, channel -> initChannel(channel, open, admission, router));
         return new HttpServer(transport.listen(
                 "HTTP",
                 address,
                 accessControl.preAuthLimiter(),
-                channel -> equip(channel, accessControl, admission, router)));
+                channel -> initChannel(channel, accessControl, admission, router)));
     }
 
-    private static void equip(Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
+    private static void initChannel(
+            Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
         ServerTls tls = accessControl.tls();
         if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
         var limits = new HttpDecoderConfig()

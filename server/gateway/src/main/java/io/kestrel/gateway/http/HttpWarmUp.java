@@ -38,7 +38,7 @@ final class HttpWarmUp {
 
     /** It is read to its end and then found invalid, since no event may have an empty type. So no store sees it. */
     private static final String BODY = """
-            {"key":"rehearsal","wantsMissed":false,
+            {"key":"warm-up","wantsMissed":false,
              "condition":[{"query":{"items":[{"types":["A"],"tags":["a"]}]},"after":0,"tolerate":0}],
              "events":[{"type":"A","tags":["a","b"],"data":"c","metadata":{"d":"e"}},{"type":""}]}""";
 
@@ -61,7 +61,7 @@ final class HttpWarmUp {
     private HttpWarmUp() {}
 
     /** Once in a process. Each loop takes a share, which also starts its thread and fills its own caches. */
-    static void run(Transport transport, Consumer<Channel> equip) {
+    static void run(Transport transport, Consumer<Channel> initializer) {
         if (BEGUN.getAndSet(true)) return;
         List<EventExecutor> loops = new ArrayList<>();
         transport.loops().forEach(loops::add);
@@ -69,8 +69,8 @@ final class HttpWarmUp {
         for (EventExecutor loop : loops) {
             shares.add(loop.submit(() -> {
                 for (int i = 0; i < REQUESTS / loops.size(); i++) {
-                    transport.rehearseASocket((EventLoop) loop);
-                    ask(equip);
+                    transport.warmUpSocket((EventLoop) loop);
+                    ask(initializer);
                     answer(ANSWERS.get(i % ANSWERS.size()));
                 }
             }));
@@ -78,15 +78,15 @@ final class HttpWarmUp {
         shares.forEach(Future::syncUninterruptibly);
     }
 
-    private static void ask(Consumer<Channel> equip) {
+    private static void ask(Consumer<Channel> initializer) {
         var channel = new EmbeddedChannel();
-        equip.accept(channel);
+        initializer.accept(channel);
         channel.writeInbound(channel.alloc().directBuffer().writeBytes(REQUEST));
         ByteBuf answer = channel.readOutbound();
         String status = answer.toString(StandardCharsets.US_ASCII);
         answer.release();
         channel.finishAndReleaseAll();
-        check(status.startsWith("HTTP/1.1 400"), "the rehearsal was not found invalid");
+        check(status.startsWith("HTTP/1.1 400"), "the warm-up request was not found invalid");
     }
 
     private static void answer(AppendResult answer) {

@@ -18,7 +18,7 @@ final class ProbeRoutes {
                 probe(
                         READY,
                         (_, _, response) -> response.empty(
-                                store.presence().ready()
+                                store.ping().ready()
                                         ? HttpResponseStatus.OK
                                         : HttpResponseStatus.SERVICE_UNAVAILABLE)));
     }

@@ -32,7 +32,7 @@ final class Upload {
     private long receivedBytes;
 
     private @Nullable RuntimeException rejection;
-    private @Nullable TokenState pass;
+    private @Nullable TokenState token;
     /** Set once the body is known to be more than this node can hold. */
     private @Nullable JsonSizeEstimator estimator;
 
@@ -66,12 +66,12 @@ final class Upload {
     }
 
     void identifiedAs(TokenState holder) {
-        pass = holder;
+        token = holder;
     }
 
     /** Of a request that was not turned away. */
-    TokenState pass() {
-        return Objects.requireNonNull(pass);
+    TokenState token() {
+        return Objects.requireNonNull(token);
     }
 
     long receivedBytes() {
@@ -89,7 +89,7 @@ final class Upload {
         if (receivedBytes > LARGEST_BODY_BYTES) {
             reject(tooLarge());
         } else if (estimator != null || !HeapLimits.hasRoomFor(receivedBytes)) {
-            weigh(content);
+            estimateSize(content);
         } else {
             content.forEachByte(values);
             content.readBytes(body, content.readableBytes());
@@ -110,7 +110,7 @@ final class Upload {
         charge.resize(Math.min(charge.bytes(), cost()));
     }
 
-    private void weigh(ByteBuf content) {
+    private void estimateSize(ByteBuf content) {
         if (estimator == null) {
             estimator = new JsonSizeEstimator();
             estimator.add(Unpooled.wrappedBuffer(body.toByteArray()));

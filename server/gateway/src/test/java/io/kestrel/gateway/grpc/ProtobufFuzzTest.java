@@ -70,10 +70,10 @@ class ProtobufFuzzTest {
                 .setRead(ToWire.read(Read.of(Selection.latest(QUERY)).with(Consistency.ANY)));
 
         Mutator.fuzz(List.of(message.build().toByteArray()), FRAGMENTS, input -> {
-            var envelope = new RequestsReader(input);
+            var reader = new RequestsReader(input);
             List<Wire.Request> requests = new ArrayList<>();
-            while (envelope.hasNext()) {
-                RequestsReader.Slice next = envelope.next();
+            while (reader.hasNext()) {
+                RequestsReader.Slice next = reader.next();
                 long id = next.id();
                 requests.add(RequestParser.parse(
                         Wire.Request.getDefaultInstance(), input, next.offset(), next.length(), Charge.NONE));
@@ -205,7 +205,7 @@ class ProtobufFuzzTest {
         try {
             return Wire.Requests.parseFrom(input).getRequestsList();
         } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError("the envelope accepted what protobuf rejects", e);
+            throw new AssertionError("RequestsReader accepted what protobuf rejects", e);
         }
     }
 }

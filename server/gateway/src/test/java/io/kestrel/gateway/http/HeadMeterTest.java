@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class HeadMeterTest {
     private static final int URL_BYTES = 200_000;
 
-    private final MemoryAccount budget = new MemoryAccount(10 * URL_BYTES, 0);
-    private final MemoryAccount.Group strangers = budget.newGroup(false);
+    private final MemoryAccount account = new MemoryAccount(10 * URL_BYTES, 0);
+    private final MemoryAccount.Group strangers = account.newGroup(false);
 
     @Test
     void unfinishedUrlsNeverHoldMoreThanTheBudgetAndGiveItBack() {
@@ -22,10 +22,10 @@ class HeadMeterTest {
 
         long open = senders.stream().filter(EmbeddedChannel::isOpen).count();
         assertThat(open).isBetween(1L, 5L);
-        assertThat(budget.usedBytes()).isEqualTo(open * URL_BYTES);
+        assertThat(account.usedBytes()).isEqualTo(open * URL_BYTES);
 
         senders.forEach(EmbeddedChannel::close);
-        assertThat(budget.usedBytes()).isZero();
+        assertThat(account.usedBytes()).isZero();
     }
 
     private EmbeddedChannel sendUnfinishedUrl() {

@@ -247,10 +247,10 @@ public final class LogReader {
         var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {});
         catalog.remember(scan.table());
         damage.note(scan);
-        mendOffsetIndex(scan);
+        repairOffsetIndex(scan);
     }
 
-    public void mendOffsetIndex(SegmentScan scan) throws IOException {
+    public void repairOffsetIndex(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
         if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesOffsetIndex(catalog.directory)) {
             // A new file also leaves any bad sector behind.

@@ -29,18 +29,18 @@ public final class SegmentDigestResolver {
                 steps++) {
             SegmentCatalog.Span span = catalog.ofIndex(next - 1);
             if (!reach(span)) {
-                askTheWitness();
+                checkAnchor();
                 return;
             }
             next = span.segment().firstIndex();
         }
     }
 
-    private void askTheWitness() {
-        long index = catalog.segmentDigests.witnessIndex();
+    private void checkAnchor() {
+        long index = catalog.segmentDigests.anchorIndex();
         if (damage.brokenAtIndex() != 0 || index < 1 || index > catalog.tip().index()) return;
         try {
-            catalog.segmentDigests.confirmByWitness(
+            catalog.segmentDigests.confirmByAnchor(
                     reader.header(index, LogReader.Proof.REQUIRED).chain());
         } catch (DamagedLogException beingRepaired) {
             // The walk goes on once that is done.

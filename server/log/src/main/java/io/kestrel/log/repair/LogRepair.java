@@ -89,7 +89,7 @@ public final class LogRepair {
         return catalog.segmentDigests.mend();
     }
 
-    /** Checks the segment that holds {@code index} and mends its offset index. {@code onBytesRead} may block to slow it. */
+    /** Checks the segment that holds {@code index} and repairs its offset index. {@code onBytesRead} may block to slow it. */
     public Scrubbed scrub(long index, LongConsumer onBytesRead) {
         Inspection found = inspect(index, onBytesRead);
         long damaged = found.scan().holes().stream()
@@ -210,7 +210,7 @@ public final class LogRepair {
     private void adoptOffsets(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
         if (catalog.tableInMemory(segment) != null) catalog.remember(scan.table());
-        reader.mendOffsetIndex(scan);
+        reader.repairOffsetIndex(scan);
     }
 
     /** What lies before a hole. */

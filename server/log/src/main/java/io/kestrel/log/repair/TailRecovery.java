@@ -90,7 +90,7 @@ public final class TailRecovery {
         return tip.index() < syncedThrough;
     }
 
-    public RecoveryResult carryOut(SyncMark mark, DiskReserve room) throws IOException {
+    public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
         var note = new DataLossMarker(directory);
         Path file = table.segment().file(directory);
         if (losesSyncedEntries()) {
@@ -99,7 +99,7 @@ public final class TailRecovery {
                     tip.index() + 1,
                     syncedThrough,
                     directory);
-            room.releaseReserve();
+            reserve.releaseReserve();
             note.write(syncedThrough);
             mark.lowerTo(tip.index());
         }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Trust flows back from the last segment, which is compared with the other replicas': a segment's first record gives
  * the digest of the one before. The file only saves that walk. It was written by one history, so once one of its digests has
- * been reached by walking, all the earlier ones hold too. It ends with a <i>witness</i>, the digest of what was then the last
+ * been reached by walking, all the earlier ones hold too. It ends with an <i>anchor</i>, the digest of what was then the last
  * entry, so that damage to one first record need not put all older segments out of reach.
  */
 public final class SegmentDigests {
@@ -38,7 +38,7 @@ public final class SegmentDigests {
     private final CheckedFile file;
     private final NavigableMap<Long, Long> trusted = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, Long> unconfirmed = new TreeMap<>();
-    private Map.@Nullable Entry<Long, Long> witness;
+    private Map.@Nullable Entry<Long, Long> anchor;
     private boolean changed;
 
     SegmentDigests(Path directory, Segment tail) {
@@ -46,7 +46,7 @@ public final class SegmentDigests {
         try {
             var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
             while (in.remaining() >= 2 * SEGMENT_DIGEST_BYTES) unconfirmed.put(in.getLong(), in.getLong());
-            if (in.remaining() == SEGMENT_DIGEST_BYTES) witness = Map.entry(in.getLong(), in.getLong());
+            if (in.remaining() == SEGMENT_DIGEST_BYTES) anchor = Map.entry(in.getLong(), in.getLong());
         } catch (DamagedFileException e) {
             changed = true;
             LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
@@ -81,18 +81,18 @@ public final class SegmentDigests {
     }
 
     /** 0 if there is none. */
-    public long witnessIndex() {
-        return witness == null ? 0 : witness.getKey();
+    public long anchorIndex() {
+        return anchor == null ? 0 : anchor.getKey();
     }
 
-    /** Believes the file if the log still has its witness. */
-    public synchronized void confirmByWitness(ChainHead chainThere) {
-        if (witness == null || witness.getValue() != of(chainThere)) return;
+    /** Believes the file if the log still has its anchor. */
+    public synchronized void confirmByAnchor(ChainHead chainThere) {
+        if (anchor == null || anchor.getValue() != of(chainThere)) return;
         trusted.putAll(unconfirmed);
         unconfirmed.clear();
     }
 
-    /** Has the next save take a later witness. */
+    /** Has the next save take a later anchor. */
     public synchronized void touch() {
         changed |= !trusted.isEmpty();
     }

@@ -38,7 +38,7 @@ public final class LogWriter implements Closeable {
     private final LogReader reader;
     private final LogOptions options;
     private final SyncMark mark;
-    private final DiskReserve room;
+    private final DiskReserve reserve;
     private final ActiveSegmentFile tail;
 
     private volatile long busySinceNanos = IDLE;
@@ -52,14 +52,14 @@ public final class LogWriter implements Closeable {
             LogReader reader,
             LogOptions options,
             SyncMark mark,
-            DiskReserve room,
+            DiskReserve reserve,
             long endOffset)
             throws IOException {
         this.catalog = catalog;
         this.reader = reader;
         this.options = options;
         this.mark = mark;
-        this.room = room;
+        this.reserve = reserve;
 
         this.tail = new ActiveSegmentFile(tailPath(), endOffset, options);
     }
@@ -203,7 +203,7 @@ public final class LogWriter implements Closeable {
     }
 
     private void awaitRoom(boolean again) throws IOException {
-        room.ranOut();
+        reserve.ranOut();
         if (closing) throw new IOException("the log was closed while it waited for disk space");
         if (again) LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
     }

@@ -54,7 +54,7 @@ public interface EventStore {
      * Cheap enough to ask for every ping. Pings come in a rush after a failover, and the compiler would take seconds to
      * build all of {@link #status} into the path of every request.
      */
-    PingResponse presence();
+    PingResponse ping();
 
     /** Cheap enough to ask for every request. Null until the cluster is founded. */
     @Nullable

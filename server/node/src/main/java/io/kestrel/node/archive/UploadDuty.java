@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class UploadDuty {
     private static final int INTERVALS_PER_RANK = 3;
 
-    private final long patienceNanos;
+    private final long takeOverDelayNanos;
     private long knownEnd = -1;
     private long stuckSinceNanos;
     private boolean standsIn;
 
     UploadDuty(Duration interval) {
-        patienceNanos = INTERVALS_PER_RANK * interval.toNanos();
+        takeOverDelayNanos = INTERVALS_PER_RANK * interval.toNanos();
     }
 
     /** The leader comes last, since commits wait for it. -1 if this node is no voter. */
@@ -38,7 +38,7 @@ final class UploadDuty {
         if (archivedIndex > knownEnd) standsIn = false;
         if (archivedIndex > knownEnd || archivedIndex >= committedIndex) stuckSinceNanos = nowNanos;
         knownEnd = archivedIndex;
-        if (rank > 0 && nowNanos - stuckSinceNanos >= rank * patienceNanos) standsIn = true;
+        if (rank > 0 && nowNanos - stuckSinceNanos >= rank * takeOverDelayNanos) standsIn = true;
         return rank == 0 || (rank > 0 && standsIn);
     }
 

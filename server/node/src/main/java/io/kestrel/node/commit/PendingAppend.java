@@ -87,7 +87,7 @@ final class PendingAppend implements Deadlines.Watched {
         this.group = group;
         this.caller = caller;
         this.findings = new Findings(group);
-        this.weightBytes = weigh(group);
+        this.weightBytes = estimateBytes(group);
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
     }
 
@@ -219,30 +219,30 @@ final class PendingAppend implements Deadlines.Watched {
         return false;
     }
 
-    private static int weigh(Group group) {
-        int bytes = weigh(group.shared());
+    private static int estimateBytes(Group group) {
+        int bytes = estimateBytes(group.shared());
         for (Append member : group.members()) {
-            bytes += OVERHEAD_BYTES + weigh(member.condition());
-            for (Event event : member.events()) bytes += weigh(event);
-            for (Limit limit : member.limits()) bytes += weigh(limit.taken()) + weigh(limit.returned());
+            bytes += OVERHEAD_BYTES + estimateBytes(member.condition());
+            for (Event event : member.events()) bytes += estimateBytes(event);
+            for (Limit limit : member.limits()) bytes += estimateBytes(limit.taken()) + estimateBytes(limit.returned());
         }
         return bytes;
     }
 
-    private static int weigh(Event event) {
+    private static int estimateBytes(Event event) {
         if (!event.metadata().isEmpty()) return Limits.sizeOf(event);
         int bytes = event.data().size() + event.type().length();
         for (String tag : event.tags()) bytes += tag.length();
         return bytes;
     }
 
-    private static int weigh(Condition condition) {
+    private static int estimateBytes(Condition condition) {
         int bytes = 0;
-        for (Clause clause : condition.clauses()) bytes += weigh(clause.query());
+        for (Clause clause : condition.clauses()) bytes += estimateBytes(clause.query());
         return bytes;
     }
 
-    private static int weigh(Query query) {
+    private static int estimateBytes(Query query) {
         int bytes = 0;
         for (Query.Item item : query.items()) {
             for (String name : item.tags()) bytes += 64 + name.length();

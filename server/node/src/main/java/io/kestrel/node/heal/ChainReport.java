@@ -40,7 +40,7 @@ record ChainReport(
     }
 
     /**
-     * Whether the two logs differ in a way that Raft will never mend. It takes entries of one index and term to be the
+     * Whether the two logs differ in a way that Raft will never repair. It takes entries of one index and term to be the
      * same, and it replaces an entry of another term only if that has not been committed.
      */
     boolean contradicts(ChainReport other) {

@@ -29,7 +29,7 @@ final class RepairService implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MOST_QUEUED),
-            Thread.ofPlatform().name("kestrel-witness-", 0).daemon().factory());
+            Thread.ofPlatform().name("kestrel-repair-service-", 0).daemon().factory());
 
     RepairService(SegmentLog log, LongFunction<ChainReport> reportOn, BooleanSupplier apart) {
         this.apart = apart;

@@ -16,10 +16,10 @@ final class Children {
     private static final int MOST_ANSWER_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() >> 9, LEAST_ANSWER_BYTES, 4 << 20);
 
-    /** All but the branch belongs to the feeder's thread. */
+    /** All but the subtree belongs to the feeder's thread. */
     static final class Child {
         final Member member;
-        volatile SubtreeSummary branch = new SubtreeSummary(1, List.of(), null);
+        volatile SubtreeSummary subtree = new SubtreeSummary(1, List.of(), null);
         long heardNanos;
         /** The size of its last answer, which may be on this node's heap until it asks again. */
         int underWayBytes;
@@ -79,13 +79,13 @@ final class Children {
         return children;
     }
 
-    List<SubtreeSummary> branches() {
-        return children.stream().map(child -> child.branch).toList();
+    List<SubtreeSummary> subtrees() {
+        return children.stream().map(child -> child.subtree).toList();
     }
 
     List<Vacancy> vacancies() {
-        return branches().stream()
-                .flatMap(branch -> Stream.ofNullable(branch.vacancy()))
+        return subtrees().stream()
+                .flatMap(subtree -> Stream.ofNullable(subtree.vacancy()))
                 .toList();
     }
 }

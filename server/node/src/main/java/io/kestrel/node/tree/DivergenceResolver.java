@@ -20,13 +20,13 @@ final class DivergenceResolver {
     private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
 
     private final PeerNetwork network;
-    private final TreePosition place;
+    private final TreePosition treePosition;
     private final Incidents incidents;
     private final Resync resync;
 
-    DivergenceResolver(PeerNetwork network, TreePosition place, Incidents incidents, Resync resync) {
+    DivergenceResolver(PeerNetwork network, TreePosition treePosition, Incidents incidents, Resync resync) {
         this.network = network;
-        this.place = place;
+        this.treePosition = treePosition;
         this.incidents = incidents;
         this.resync = resync;
     }
@@ -36,7 +36,7 @@ final class DivergenceResolver {
         Collections.shuffle(judges);
         for (Member judge : judges) {
             try {
-                if (settleWith(judge.peerAddress(), place.disputedIndex())) return;
+                if (settleWith(judge.peerAddress(), treePosition.disputedIndex())) return;
             } finally {
                 network.hangUp(judge.peerAddress(), PeerNetwork.Lane.BULK);
             }
@@ -45,7 +45,7 @@ final class DivergenceResolver {
 
     private boolean settleWith(String judge, long index) {
         Verdict verdict = compare(judge, index);
-        if (verdict == Verdict.SAME) place.dispute(TreePosition.UNDISPUTED);
+        if (verdict == Verdict.SAME) treePosition.dispute(TreePosition.UNDISPUTED);
         if (verdict != Verdict.DIFFERENT) return verdict == Verdict.SAME;
         long same = 0;
         for (long different = index; different - same > 1; ) {
@@ -69,12 +69,12 @@ final class DivergenceResolver {
     private Verdict compare(String judge, long index) {
         try {
             FeedResponse answer = new FeedRequest(
-                            FeedRequest.Wish.COMPARISON, network.self(), place.fingerprintAt(index), null)
+                            FeedRequest.Wish.COMPARISON, network.self(), treePosition.fingerprintAt(index), null)
                     .send(network, judge, ASK_LIMIT)
                     .join();
             boolean differsSooner = answer.verdict() == Verdict.BEHIND
                     && answer.tip().index() < index
-                    && !place.fingerprintAt(answer.tip().index()).equals(answer.tip());
+                    && !treePosition.fingerprintAt(answer.tip().index()).equals(answer.tip());
             return differsSooner ? Verdict.DIFFERENT : answer.verdict();
         } catch (DamagedLogException _) {
             return Verdict.DIFFERENT;

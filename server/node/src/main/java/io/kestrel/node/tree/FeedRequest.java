@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * From a read replica to a node above it.
  *
  * @param last the entry that the asker's log ends with, or the one to compare
- * @param branch the asker and all below it; sent now and then
+ * @param subtree the asker and all below it; sent now and then
  */
 record FeedRequest(
-        Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary branch) {
+        Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree) {
     enum Wish {
         /** A place among the children, and nothing more yet. */
         PLACE,
@@ -31,7 +31,7 @@ record FeedRequest(
         Encoder out = new Encoder().choice(wish);
         out.member(asker);
         TreeCodec.fingerprint(last, out);
-        TreeCodec.optional(out, branch, SubtreeSummary::writeTo);
+        TreeCodec.optional(out, subtree, SubtreeSummary::writeTo);
         return network.call(address, PeerNetwork.Lane.BULK, PeerServices.FEED, out.toBytes(), timeout)
                 .thenApply(FeedResponse::decode);
     }

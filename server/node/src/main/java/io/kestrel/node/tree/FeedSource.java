@@ -21,7 +21,7 @@ interface FeedSource {
     /** 0 for a voter. */
     int depth();
 
-    /** The fleet as this node sees it, given its own branch. */
+    /** The fleet as this node sees it, given its own subtree. */
     SubtreeSummary fleet(SubtreeSummary own);
 
     /** Null until this node knows the cluster. */

@@ -95,7 +95,7 @@ final class Feeder implements AutoCloseable {
     }
 
     /** This node and all below it. */
-    SubtreeSummary branch() {
+    SubtreeSummary subtree() {
         NodeStatus.Role role = consensus.role();
         boolean fit = sound.getAsBoolean() && source.stalenessMillis() < FeedSource.STALE_MILLIS;
         boolean leads = role == NodeStatus.Role.LEADER;
@@ -104,7 +104,7 @@ final class Feeder implements AutoCloseable {
                 self.voter() ? 0 : 1,
                 !self.voter() && fit && ready.getAsBoolean() ? List.of(self) : List.of(),
                 hasRoom ? new Vacancy(self.peerAddress(), source.depth()) : null);
-        List<SubtreeSummary> parts = new ArrayList<>(children.branches());
+        List<SubtreeSummary> parts = new ArrayList<>(children.subtrees());
         parts.add(alone);
         SubtreeSummary whole = SubtreeSummary.merge(parts, ThreadLocalRandom.current());
         // The leader's children are about to move, so nobody is sent to join them.
@@ -145,8 +145,8 @@ final class Feeder implements AutoCloseable {
         long intervalNanos = self.voter() ? CLUSTER_VIEW_NANOS : 2 * CLUSTER_VIEW_NANOS;
         if (clusterView != null && news == newsCount && nowNanos - clusterViewNanos < intervalNanos) return;
         children.dropSilent(nowNanos);
-        source.tend(branch(), !children.all().isEmpty());
-        clusterView = source.clusterView(branch());
+        source.tend(subtree(), !children.all().isEmpty());
+        clusterView = source.clusterView(subtree());
         clusterViewNanos = nowNanos;
         newsCount = news;
     }
@@ -166,7 +166,7 @@ final class Feeder implements AutoCloseable {
             reply(call, Verdict.UNFIT);
         } else if (children.admit(request.asker(), options.mostChildren(consensus.role()), nowNanos)
                 instanceof Child child) {
-            if (request.branch() != null) child.branch = request.branch();
+            if (request.subtree() != null) child.subtree = request.subtree();
             if (request.wish() == FeedRequest.Wish.PLACE) reply(call, verdict);
             else child.held = call;
         } else {

@@ -43,9 +43,9 @@ final class ParentSearch implements AutoCloseable {
 
     private final PeerNetwork network;
     private final ReplicaFile file;
-    private final TreePosition place;
+    private final TreePosition treePosition;
     private final Feeder feeder;
-    private final DivergenceResolver dispute;
+    private final DivergenceResolver divergenceResolver;
     private final SlowParentDetector slowParentDetector = new SlowParentDetector();
     private final Loop loop;
     private volatile String lastSetback = "none has been asked yet";
@@ -62,15 +62,15 @@ final class ParentSearch implements AutoCloseable {
     ParentSearch(
             PeerNetwork network,
             ReplicaFile file,
-            TreePosition place,
+            TreePosition treePosition,
             Feeder feeder,
-            DivergenceResolver dispute,
+            DivergenceResolver divergenceResolver,
             Consumer<Throwable> onFatal) {
         this.network = network;
         this.file = file;
-        this.place = place;
+        this.treePosition = treePosition;
         this.feeder = feeder;
-        this.dispute = dispute;
+        this.divergenceResolver = divergenceResolver;
         this.loop = new Loop("parent-search", this::turn, onFatal);
     }
 
@@ -100,11 +100,11 @@ final class ParentSearch implements AutoCloseable {
                 .distinct()
                 .limit(CHILDREN_REMEMBERED)
                 .toList();
-        Member parent = place.parent();
-        if (parent != null) hearsay = place.above();
-        if (place.disputedIndex() != TreePosition.UNDISPUTED) {
+        Member parent = treePosition.parent();
+        if (parent != null) hearsay = treePosition.above();
+        if (treePosition.disputedIndex() != TreePosition.UNDISPUTED) {
             List<Member> voters = hearsay == null ? List.of() : hearsay.voters();
-            dispute.settle(voters);
+            divergenceResolver.settle(voters);
             return retryLater();
         }
         if (parent != null && hearsay instanceof ClusterView clusterView && !isStale()) {
@@ -121,14 +121,16 @@ final class ParentSearch implements AutoCloseable {
         return moved ? Loop.AGAIN : retryLater();
     }
 
-    /** Deeper nodes are more patient. When a branch is cut off its top moves first, and the rest need not. */
+    /** Deeper nodes are more patient. When a subtree is cut off its top moves first, and the rest need not. */
     private boolean isStale() {
-        return place.parentStalenessMillis() >= FeedSource.STALE_MILLIS * place.depth();
+        return treePosition.parentStalenessMillis() >= FeedSource.STALE_MILLIS * treePosition.depth();
     }
 
     private boolean isFedTooSlowly(Member parent) {
-        boolean stale = place.stalenessMillis() - place.parentStalenessMillis() >= FeedSource.STALE_MILLIS;
-        return slowParentDetector.isLosingGround(parent.peerAddress(), stale, place.lagEvents(), System.nanoTime());
+        boolean stale =
+                treePosition.stalenessMillis() - treePosition.parentStalenessMillis() >= FeedSource.STALE_MILLIS;
+        return slowParentDetector.isLosingGround(
+                parent.peerAddress(), stale, treePosition.lagEvents(), System.nanoTime());
     }
 
     private void improve(Member parent, ClusterView clusterView) {
@@ -137,7 +139,7 @@ final class ParentSearch implements AutoCloseable {
         if (clusterView.isLeader(parent.peerAddress()) && clusterView.voters().size() > 1) {
             search(everyLead(), JUST_LEFT);
         } else if (clusterView.fleet().vacancy() instanceof Vacancy vacancy) {
-            search(List.of(vacancy), place.depth() - 1);
+            search(List.of(vacancy), treePosition.depth() - 1);
         }
     }
 
@@ -159,8 +161,8 @@ final class ParentSearch implements AutoCloseable {
     private boolean search(List<Vacancy> first, int rankLimit) {
         List<Vacancy> leads = new ArrayList<>(first);
         Set<String> asked = new HashSet<>(Set.of(network.self().peerAddress()));
-        if (place.parent() instanceof Member parent) asked.add(parent.peerAddress());
-        while (asked.size() < MOST_ASKED && !closed && place.disputedIndex() == TreePosition.UNDISPUTED) {
+        if (treePosition.parent() instanceof Member parent) asked.add(parent.peerAddress());
+        while (asked.size() < MOST_ASKED && !closed && treePosition.disputedIndex() == TreePosition.UNDISPUTED) {
             leads.removeIf(lead -> asked.contains(lead.address()) || rank(lead) >= rankLimit);
             if (leads.isEmpty()) break;
             Collections.shuffle(leads);
@@ -176,19 +178,19 @@ final class ParentSearch implements AutoCloseable {
     private int rank(Vacancy lead) {
         if (hearsay != null && hearsay.isLeader(lead.address())) return LEADER;
         if (slowParentDetector.wasTooSlow(lead.address(), System.nanoTime())) return JUST_LEFT;
-        boolean justLeft = place.formerParent() instanceof Member former
+        boolean justLeft = treePosition.formerParent() instanceof Member former
                 && former.peerAddress().equals(lead.address());
-        return justLeft && place.parent() == null ? JUST_LEFT : lead.depth();
+        return justLeft && treePosition.parent() == null ? JUST_LEFT : lead.depth();
     }
 
     private boolean ask(String address, List<Vacancy> leads, boolean followLeads) {
         // Before anything is known of the cluster, the address may be the leader's or a deep node's. Only look.
         boolean looking = hearsay == null;
         FeedRequest.Wish wish = looking ? FeedRequest.Wish.COMPARISON : FeedRequest.Wish.PLACE;
-        Fingerprint last = place.tip();
+        Fingerprint last = treePosition.tip();
         FeedResponse answer;
         try {
-            answer = new FeedRequest(wish, network.self(), last, feeder.branch())
+            answer = new FeedRequest(wish, network.self(), last, feeder.subtree())
                     .send(network, address, ASK_LIMIT)
                     .join();
         } catch (CompletionException failure) {
@@ -205,10 +207,10 @@ final class ParentSearch implements AutoCloseable {
             leads.addAll(answer.referrals());
             addLeads(clusterView, leads);
         }
-        if (answer.verdict() == Verdict.DIFFERENT) place.dispute(last.index());
+        if (answer.verdict() == Verdict.DIFFERENT) treePosition.dispute(last.index());
         if (looking || (answer.verdict() != Verdict.SAME && answer.verdict() != Verdict.BEHIND)) return false;
         if (!remember(clusterView)) return false;
-        place.moveUnder(answer);
+        treePosition.moveUnder(answer);
         return true;
     }
 

@@ -26,7 +26,7 @@ public final class ReadReplica implements Consensus {
     /** Room for a few answers, so that writing one overlaps with fetching the next. */
     private static final long LEAST_TAIL_BYTES = 4 << 20;
 
-    private record Running(ReplicaFetcher follower, ParentSearch search) {}
+    private record Running(ReplicaFetcher fetcher, ParentSearch search) {}
 
     private final NodeConfig config;
     private final SegmentLog log;
@@ -34,8 +34,8 @@ public final class ReadReplica implements Consensus {
     private final ReplicaFile file;
     private final AgreedFormat format;
     private final ReplicaLog tail;
-    private final TreePosition place;
-    private final DivergenceResolver dispute;
+    private final TreePosition treePosition;
+    private final DivergenceResolver divergenceResolver;
     private final long bootIndex;
     private @Nullable Feeder feeder;
     private volatile @Nullable Running running;
@@ -50,15 +50,15 @@ public final class ReadReplica implements Consensus {
         format = new AgreedFormat(config.folder(), network);
         tail = new ReplicaLog(
                 log, format, Math.max(LEAST_TAIL_BYTES, config.size().recentBytes()), config.onFatal());
-        place = new TreePosition(config.id(), tail);
-        dispute = new DivergenceResolver(network, place, incidents, resync);
+        treePosition = new TreePosition(config.id(), tail);
+        divergenceResolver = new DivergenceResolver(network, treePosition, incidents, resync);
         bootIndex = log.lastIndex();
         // Nobody was promised that this disk holds anything, so a loss needs no more than fetching it again.
         if (log.recovery().mayHaveLostAcknowledgedData()) log.forgetLoss();
     }
 
-    TreePosition place() {
-        return place;
+    TreePosition treePosition() {
+        return treePosition;
     }
 
     void passOnThrough(Feeder below) {
@@ -73,16 +73,16 @@ public final class ReadReplica implements Consensus {
     @Override
     public void start(CommitListener listener) {
         Feeder below = Objects.requireNonNull(feeder, "a read replica starts after its tree");
-        var follower = new ReplicaFetcher(
-                network, tail, place, below, listener, config.tree().pace(), config.onFatal());
-        var search = new ParentSearch(network, file, place, below, dispute, config.onFatal());
-        place.onChange(() -> {
-            follower.onPlaceChanged();
+        var fetcher = new ReplicaFetcher(
+                network, tail, treePosition, below, listener, config.tree().pace(), config.onFatal());
+        var search = new ParentSearch(network, file, treePosition, below, divergenceResolver, config.onFatal());
+        treePosition.onChange(() -> {
+            fetcher.onPlaceChanged();
             search.onPlaceChanged();
         });
-        running = new Running(follower, search);
+        running = new Running(fetcher, search);
         tail.start();
-        follower.start();
+        fetcher.start();
         search.start();
     }
 
@@ -90,9 +90,9 @@ public final class ReadReplica implements Consensus {
     public boolean confirmed() {
         return !closed
                 && running instanceof Running parts
-                && parts.follower.hasCaughtUp()
+                && parts.fetcher.hasCaughtUp()
                 && parts.search.whySuperseded() == null
-                && place.disputedIndex() == TreePosition.UNDISPUTED;
+                && treePosition.disputedIndex() == TreePosition.UNDISPUTED;
     }
 
     @Override
@@ -102,7 +102,7 @@ public final class ReadReplica implements Consensus {
 
     @Override
     public void pauseFetching(Duration time) {
-        if (running instanceof Running parts) parts.follower.slowDownFor(time);
+        if (running instanceof Running parts) parts.fetcher.slowDownFor(time);
     }
 
     @Override
@@ -112,28 +112,28 @@ public final class ReadReplica implements Consensus {
 
     @Override
     public long term() {
-        return place.above() instanceof ClusterView clusterView ? clusterView.term() : 0;
+        return treePosition.above() instanceof ClusterView clusterView ? clusterView.term() : 0;
     }
 
     /** Null while this node is out of date, which sends clients elsewhere. */
     @Override
     public @Nullable Member leader() {
-        return place.above() instanceof ClusterView clusterView && !isStale() ? clusterView.leader() : null;
+        return treePosition.above() instanceof ClusterView clusterView && !isStale() ? clusterView.leader() : null;
     }
 
     /** As its parent last told of it, even while this node is out of date. */
     public @Nullable Member leaderHeardOf() {
-        return place.above() instanceof ClusterView clusterView ? clusterView.leader() : null;
+        return treePosition.above() instanceof ClusterView clusterView ? clusterView.leader() : null;
     }
 
     @Override
     public @Nullable Member upstream() {
-        return place.parent();
+        return treePosition.parent();
     }
 
     @Override
     public List<Member> members() {
-        return place.above() instanceof ClusterView clusterView ? clusterView.voters() : List.of();
+        return treePosition.above() instanceof ClusterView clusterView ? clusterView.voters() : List.of();
     }
 
     @Override
@@ -145,14 +145,14 @@ public final class ReadReplica implements Consensus {
     public @Nullable String waitingFor() {
         if (!(running instanceof Running parts)) return "it is recovering its log.";
         if (parts.search.whySuperseded() instanceof String superseded) return superseded;
-        if (place.disputedIndex() != TreePosition.UNDISPUTED)
+        if (treePosition.disputedIndex() != TreePosition.UNDISPUTED)
             return "it needs a voter to say whether this node's log is the cluster's, since another node's differs.";
-        if (!(place.parent() instanceof Member parent)) {
+        if (!(treePosition.parent() instanceof Member parent)) {
             if (network.whyTooOld() instanceof String tooOld) return "it needs a newer release. " + tooOld;
             return "it has found no member to follow (%s). Check --replica-of and --cluster, and that the voters are running."
                     .formatted(parts.search.lastSetback());
         }
-        if (!parts.follower.hasCaughtUp()) return "it is catching up with " + parent.id() + ". No action is needed.";
+        if (!parts.fetcher.hasCaughtUp()) return "it is catching up with " + parent.id() + ". No action is needed.";
         return leader() == null ? "it hears of no leader from its parent, " + parent.id() + "." : null;
     }
 
@@ -216,13 +216,13 @@ public final class ReadReplica implements Consensus {
         closed = true;
         if (running instanceof Running parts) {
             parts.search.close();
-            parts.follower.close();
+            parts.fetcher.close();
         }
         tail.close();
     }
 
     private boolean isStale() {
-        return place.stalenessMillis() >= FeedSource.STALE_MILLIS;
+        return treePosition.stalenessMillis() >= FeedSource.STALE_MILLIS;
     }
 
     private <T> CompletableFuture<T> onlyOnVoters() {

@@ -37,7 +37,7 @@ final class ReplicaFetcher implements AutoCloseable {
 
     private final PeerNetwork network;
     private final ReplicaLog tail;
-    private final TreePosition place;
+    private final TreePosition treePosition;
     private final Feeder feeder;
     private final CommitListener listener;
     private final long paceNanos;
@@ -52,14 +52,14 @@ final class ReplicaFetcher implements AutoCloseable {
     ReplicaFetcher(
             PeerNetwork network,
             ReplicaLog tail,
-            TreePosition place,
+            TreePosition treePosition,
             Feeder feeder,
             CommitListener listener,
             Duration pace,
             Consumer<Throwable> onFatal) {
         this.network = network;
         this.tail = tail;
-        this.place = place;
+        this.treePosition = treePosition;
         this.feeder = feeder;
         this.listener = listener;
         this.paceNanos = pace.toNanos();
@@ -87,8 +87,8 @@ final class ReplicaFetcher implements AutoCloseable {
     }
 
     private long turn() {
-        Member parent = place.parent();
-        if (parent == null || place.disputedIndex() != TreePosition.UNDISPUTED) return Loop.UNTIL_SIGNALLED;
+        Member parent = treePosition.parent();
+        if (parent == null || treePosition.disputedIndex() != TreePosition.UNDISPUTED) return Loop.UNTIL_SIGNALLED;
         if (tail.isFull()) return AWAIT_DISK_NANOS;
         askForFreshHead(parent);
         long askedNanos = System.nanoTime();
@@ -99,14 +99,14 @@ final class ReplicaFetcher implements AutoCloseable {
         } catch (CancellationException moved) {
             return Loop.AGAIN;
         } catch (CompletionException failure) {
-            place.leave(
+            treePosition.leave(
                     parent,
                     String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure)
                             .getMessage()));
             return Loop.AGAIN;
         }
         if (!take(parent, answer)) return Loop.AGAIN;
-        place.hear(answer);
+        treePosition.hear(answer);
         feeder.onApplied(tail.tip().index());
         if (System.nanoTime() - fullSpeedNanos < 0) return TRICKLE_NANOS;
         // Only the top of the tree waits. Lower down, waiting would add lag and save nothing.
@@ -117,7 +117,7 @@ final class ReplicaFetcher implements AutoCloseable {
     private FeedRequest request(long nowNanos) {
         boolean report = nowNanos - reportedNanos >= REPORT_NANOS;
         if (report) reportedNanos = nowNanos;
-        return new FeedRequest(FeedRequest.Wish.ENTRIES, network.self(), tail.tip(), report ? feeder.branch() : null);
+        return new FeedRequest(FeedRequest.Wish.ENTRIES, network.self(), tail.tip(), report ? feeder.subtree() : null);
     }
 
     /** Returns whether to stay with this parent. */
@@ -132,12 +132,12 @@ final class ReplicaFetcher implements AutoCloseable {
                     case FULL -> "it has no room";
                     case UNFIT -> "it is not ready";
                 };
-        if (objection != null) place.leave(parent, objection);
+        if (objection != null) treePosition.leave(parent, objection);
         return objection == null;
     }
 
     private String dispute(long index) {
-        place.dispute(index);
+        treePosition.dispute(index);
         return "its log differs from this one by entry " + index;
     }
 
@@ -187,7 +187,7 @@ final class ReplicaFetcher implements AutoCloseable {
 
     @Override
     public void close() {
-        if (place.parent() instanceof Member parent) place.leave(parent, "this node is stopping");
+        if (treePosition.parent() instanceof Member parent) treePosition.leave(parent, "this node is stopping");
         awaited.cancel(false);
         loop.close();
     }

@@ -32,7 +32,7 @@ public final class ReplicaTree implements AutoCloseable {
         this.network = network;
         self = network.self();
         source = consensus instanceof ReadReplica replica
-                ? replica.place()
+                ? replica.treePosition()
                 : new VoterFeedSource(network, state.log(), consensus, readIndex);
         feeder = new Feeder(
                 self,
@@ -44,7 +44,7 @@ public final class ReplicaTree implements AutoCloseable {
                 Runtime.getRuntime().maxMemory() / 16,
                 config.onFatal());
         if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
-        if (source instanceof VoterFeedSource root) root.serveCensus(feeder::branch);
+        if (source instanceof VoterFeedSource root) root.serveSummary(feeder::subtree);
         feeder.start();
         network.serve(PeerServices.FEED, request -> feeder.answer(FeedRequest.decode(request)));
     }
@@ -56,21 +56,21 @@ public final class ReplicaTree implements AutoCloseable {
 
     /** A few read replicas that are ready, drawn anew from time to time so that clients spread over all of them. */
     public List<Member> someReplicas() {
-        return source.fleet(feeder.branch()).sample().stream()
+        return source.fleet(feeder.subtree()).sample().stream()
                 .sorted(Comparator.comparing(Member::id))
                 .toList();
     }
 
     public Map<String, Object> details() {
         Map<String, Object> details = new LinkedHashMap<>();
-        details.put("replicas", source.fleet(feeder.branch()).replicas());
+        details.put("replicas", source.fleet(feeder.subtree()).replicas());
         details.put("depth", source.depth());
         details.put("peerBytesSent", network.sentBytes());
-        if (source instanceof TreePosition place) {
-            if (place.parent() instanceof Member parent) details.put("parent", parent.id());
-            details.put("lagEvents", place.lagEvents());
-            details.put("stalenessMillis", place.stalenessMillis());
-            details.put("moves", place.moves());
+        if (source instanceof TreePosition treePosition) {
+            if (treePosition.parent() instanceof Member parent) details.put("parent", parent.id());
+            details.put("lagEvents", treePosition.lagEvents());
+            details.put("stalenessMillis", treePosition.stalenessMillis());
+            details.put("moves", treePosition.moves());
         }
         Map<String, String> children = new TreeMap<>();
         feeder.children().forEach(child -> children.put(child.id(), child.grpcAddress()));

@@ -22,17 +22,17 @@ record SubtreeSummary(
         long replicas, List<Member> sample, @Nullable Vacancy vacancy) {
     static final int SAMPLE_SIZE = 8;
 
-    static SubtreeSummary merge(Collection<SubtreeSummary> branches, RandomGenerator random) {
+    static SubtreeSummary merge(Collection<SubtreeSummary> subtrees, RandomGenerator random) {
         record SampledReplica(Member member, double draw) {}
         List<SampledReplica> tickets = new ArrayList<>();
         List<Vacancy> vacancies = new ArrayList<>();
         long replicas = 0;
-        for (SubtreeSummary branch : branches) {
-            replicas += branch.replicas;
-            if (branch.vacancy != null) vacancies.add(branch.vacancy);
+        for (SubtreeSummary subtree : subtrees) {
+            replicas += subtree.replicas;
+            if (subtree.vacancy != null) vacancies.add(subtree.vacancy);
             // Each member of a sample stands for several replicas, and is drawn with that weight.
-            double weight = (double) branch.replicas / branch.sample.size();
-            for (Member member : branch.sample)
+            double weight = (double) subtree.replicas / subtree.sample.size();
+            for (Member member : subtree.sample)
                 tickets.add(new SampledReplica(member, random.nextExponential() / weight));
         }
         Collections.shuffle(vacancies, random);

@@ -31,7 +31,7 @@ final class VoterFeedSource implements FeedSource {
     /** Fresh heads are asked for twice a second, so one may be this old with nothing amiss. */
     private static final long ALLOWANCE_MILLIS = 1_000;
 
-    private record Heard(SubtreeSummary branch, long atNanos) {}
+    private record Heard(SubtreeSummary subtree, long atNanos) {}
 
     private record Milestone(long position, long askedNanos) {}
 
@@ -53,10 +53,10 @@ final class VoterFeedSource implements FeedSource {
     }
 
     /** Voters swap summaries of their branches, so that each can speak of the whole fleet. */
-    void serveCensus(Supplier<SubtreeSummary> own) {
-        network.serve(PeerServices.CENSUS, request -> {
+    void serveSummary(Supplier<SubtreeSummary> own) {
+        network.serve(PeerServices.SUBTREE_SUMMARY, request -> {
             hear(request);
-            return CompletableFuture.completedFuture(census(own.get()));
+            return CompletableFuture.completedFuture(summary(own.get()));
         });
     }
 
@@ -93,7 +93,7 @@ final class VoterFeedSource implements FeedSource {
         long nowNanos = System.nanoTime();
         otherRoots.values().removeIf(heard -> nowNanos - heard.atNanos > FORGET_NANOS);
         List<SubtreeSummary> roots = new ArrayList<>(List.of(own));
-        otherRoots.values().forEach(heard -> roots.add(heard.branch));
+        otherRoots.values().forEach(heard -> roots.add(heard.subtree));
         return SubtreeSummary.merge(roots, ThreadLocalRandom.current());
     }
 
@@ -122,10 +122,10 @@ final class VoterFeedSource implements FeedSource {
         measuring = hasChildren;
         if (!hasChildren) return;
         measureStaleness(nowNanos);
-        byte[] census = census(own);
+        byte[] summary = summary(own);
         for (Member voter : consensus.members()) {
             if (!voter.id().equals(network.self().id()))
-                network.call(voter.peerAddress(), PeerServices.CENSUS, census, CALL_TIMEOUT)
+                network.call(voter.peerAddress(), PeerServices.SUBTREE_SUMMARY, summary, CALL_TIMEOUT)
                         .thenAccept(this::hear);
         }
     }
@@ -149,14 +149,14 @@ final class VoterFeedSource implements FeedSource {
                 .isPresent();
     }
 
-    private byte[] census(SubtreeSummary own) {
+    private byte[] summary(SubtreeSummary own) {
         Encoder out = new Encoder().text(network.self().id());
         own.writeTo(out);
         return out.toBytes();
     }
 
-    private void hear(byte[] census) {
-        Decoder in = new Decoder(census);
+    private void hear(byte[] summary) {
+        Decoder in = new Decoder(summary);
         otherRoots.put(in.text(), new Heard(SubtreeSummary.readFrom(in), System.nanoTime()));
     }
 }

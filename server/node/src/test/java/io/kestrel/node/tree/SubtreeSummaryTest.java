@@ -32,10 +32,10 @@ class SubtreeSummaryTest {
 
     @Test
     void aSummaryStaysSmallAndNamesTheShallowestVacancy() {
-        List<SubtreeSummary> branches = leaves("r", 600);
-        branches.add(new SubtreeSummary(0, List.of(), new Vacancy("voter:1", 0)));
+        List<SubtreeSummary> subtrees = leaves("r", 600);
+        subtrees.add(new SubtreeSummary(0, List.of(), new Vacancy("voter:1", 0)));
 
-        SubtreeSummary fleet = SubtreeSummary.merge(branches, random);
+        SubtreeSummary fleet = SubtreeSummary.merge(subtrees, random);
 
         assertThat(fleet.replicas()).isEqualTo(600);
         assertThat(fleet.sample()).hasSize(SubtreeSummary.SAMPLE_SIZE);

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * and the rest should hear that soon, but not all at once.
  */
 final class Line<T> {
-    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-    private static final long MOST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long SHORTEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int LARGEST_ROUND = 4096;
 
     /** Each that is released comes back for a read. Spread over this long, they add little to the load. */
@@ -78,7 +78,7 @@ final class Line<T> {
             return;
         }
         // One that comes back late is let through as well. It has waited longer than whoever has the turn now.
-        usualAwayNanos += (Math.min(earlier.awayNanos, MOST_PATIENCE_NANOS) - usualAwayNanos) / 8;
+        usualAwayNanos += (Math.min(earlier.awayNanos, LONGEST_TURN_NANOS) - usualAwayNanos) / 8;
         lastRetryNanos = nowNanos;
         anyCameBack = true;
         // The number alone proves nothing: it may be that of a round in an earlier line of this contest.
@@ -100,7 +100,7 @@ final class Line<T> {
         while (nextWaiter(nowNanos) instanceof Waiter<T> next) {
             long awayNanos = roundSize > 1 ? usualAwayNanos : Math.max(usualAwayNanos, next.awayNanos);
             if (holders++ == 0)
-                roundEndsNanos = nowNanos + Math.clamp(2 * awayNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+                roundEndsNanos = nowNanos + Math.clamp(2 * awayNanos, SHORTEST_TURN_NANOS, LONGEST_TURN_NANOS);
             next.round = round;
             release.accept(next);
         }
@@ -118,7 +118,7 @@ final class Line<T> {
 
     /** Nobody retries any more, so there is no reason to hold up a further loser. */
     boolean hasCalmedDown(long nowNanos) {
-        return nowNanos - lastRetryNanos > 2 * MOST_PATIENCE_NANOS;
+        return nowNanos - lastRetryNanos > 2 * LONGEST_TURN_NANOS;
     }
 
     boolean isEmpty() {
@@ -140,7 +140,7 @@ final class Line<T> {
         attempt.line = this;
         attempt.round = round;
         attempt.hasTheTurn = hasTheTurn;
-        if (hasTheTurn || holders == 0) roundEndsNanos = nowNanos + MOST_PATIENCE_NANOS;
+        if (hasTheTurn || holders == 0) roundEndsNanos = nowNanos + LONGEST_TURN_NANOS;
         if (!hasTheTurn) others++;
         attempt.proceed.run();
     }

@@ -11,14 +11,14 @@ import io.kestrel.lab.bench.peers.*;
 import io.kestrel.lab.bench.peers.Etcd;
 import io.kestrel.lab.bench.peers.Postgres;
 import io.kestrel.lab.bench.peers.UmaDb;
-import io.kestrel.lab.bench.scale.Absence;
+import io.kestrel.lab.bench.scale.CatchUpPlan;
 import io.kestrel.lab.bench.scale.CatchUpScenario;
 import io.kestrel.lab.bench.scale.HistoryScenario;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.bench.spread.OverloadScenario;
 import io.kestrel.lab.bench.spread.Protocol;
 import io.kestrel.lab.bench.spread.SpreadScenario;
-import io.kestrel.lab.bench.storm.Manner;
+import io.kestrel.lab.bench.storm.BuyingStrategy;
 import io.kestrel.lab.bench.storm.StormScenario;
 import io.kestrel.lab.bench.views.ViewsScenario;
 import java.nio.file.Files;
@@ -105,14 +105,14 @@ public final class BenchCommand {
                             description = "So many uses come back each second, for 6 s.")
                     int returns) {
         if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
-        return runner.run(new StormScenario(rules.inStore ? Manner.RULES : Manner.LIMIT, returns));
+        return runner.run(new StormScenario(rules.inStore ? BuyingStrategy.RULES : BuyingStrategy.LIMIT, returns));
     }
 
     @Command(name = "storm-plain", description = "The same crowd with plain DCB conditions only.")
     int stormPlain(
             @Mixin BenchRunner runner,
             @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive) {
-        return runner.run(new StormScenario(naive ? Manner.NAIVE : Manner.PLAIN, 0));
+        return runner.run(new StormScenario(naive ? BuyingStrategy.NAIVE : BuyingStrategy.PLAIN, 0));
     }
 
     @Command(description = "The on-sale on --nodes N processes: 5 voters, 40%% application servers, and read replicas.")
@@ -197,7 +197,7 @@ public final class BenchCommand {
     @Command(description = "The on-sale while a voter returns 20 million events behind.")
     int catchup(
             @Mixin BenchRunner runner,
-            @Mixin CatchUpOptions absence,
+            @Mixin CatchUpOptions catchUpPlan,
             @Option(
                             names = "--empty",
                             description =
@@ -216,7 +216,7 @@ public final class BenchCommand {
         if (empty && returning != null)
             throw CommandFailure.invalid("--empty needs a cluster of its own, whose files it can copy.");
         var elsewhere = returning == null || at == null ? null : new CatchUpScenario.Elsewhere(returning, at);
-        return runner.run(new CatchUpScenario(absence.behind(), empty, elsewhere));
+        return runner.run(new CatchUpScenario(catchUpPlan.behind(), empty, elsewhere));
     }
 
     @Command(name = "catchup-folder", description = "Write one voter's data folder, for catchup on several machines.")
@@ -239,9 +239,9 @@ public final class BenchCommand {
         if (!voters.containsKey(id)) throw CommandFailure.invalid("--id must be one of --voters.");
         if (Files.exists(data.resolve("log"))) throw CommandFailure.invalid(data + " holds a log already.");
         return runner.assist("catchup", run -> {
-            Absence absence = Absence.of(run.options(), options.behind());
-            var past = new Past(cluster, new TreeMap<>(voters), absence.plan(), absence.dataBytes());
-            past.writeEvents(data, away ? 0 : absence.missedEvents(), run::say);
+            CatchUpPlan catchUpPlan = CatchUpPlan.of(run.options(), options.behind());
+            var past = new Past(cluster, new TreeMap<>(voters), catchUpPlan.plan(), catchUpPlan.dataBytes());
+            past.writeEvents(data, away ? 0 : catchUpPlan.missedEvents(), run::say);
             past.assign(data, id);
         });
     }

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 /** The demo's course of events, told as it happens. */
 final class Demo {
     private static final Duration CROWD_ARRIVES_WITHIN = Duration.ofSeconds(1);
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int BAR_WIDTH = 30;
 
     record Result(
@@ -108,7 +108,7 @@ final class Demo {
 
     private boolean aRuleStopsACarelessClient() {
         try (KestrelClient client =
-                KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build()) {
+                KestrelClient.builder(cluster.grpcAddresses()).timeout(TIMEOUT).build()) {
             narrator.accept(
                     "%nThose buyers checked before they bought. Now the three rules are set in the store itself,"
                             .formatted());

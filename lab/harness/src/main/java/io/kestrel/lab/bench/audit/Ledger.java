@@ -59,7 +59,7 @@ public final class Ledger {
     private final long start;
     private final Map<Long, AtomicIntegerArray> pages = new ConcurrentHashMap<>();
     private final Map<Event, Doubt> doubts = new ConcurrentHashMap<>();
-    private final List<Witness> witnesses = new CopyOnWriteArrayList<>();
+    private final List<SubscriberDigest> subscriberDigests = new CopyOnWriteArrayList<>();
     private final Queue<Refused> refusals = new ConcurrentLinkedQueue<>();
     private final Queue<Claim> claims = new ConcurrentLinkedQueue<>();
     private final Map<String, Long> expectedFullest = new ConcurrentHashMap<>();
@@ -142,10 +142,10 @@ public final class Ledger {
     }
 
     /** Registers a subscriber that starts at {@link #start} and follows one tag, or with null everything. */
-    public Witness witness(@Nullable String tag) {
-        var witness = new Witness(tag, start);
-        witnesses.add(witness);
-        return witness;
+    public SubscriberDigest subscriberDigest(@Nullable String tag) {
+        var subscriberDigest = new SubscriberDigest(tag, start);
+        subscriberDigests.add(subscriberDigest);
+        return subscriberDigest;
     }
 
     int fingerprintAt(long position) {
@@ -175,8 +175,8 @@ public final class Ledger {
         return expectedFullest;
     }
 
-    List<Witness> witnesses() {
-        return witnesses;
+    List<SubscriberDigest> subscriberDigests() {
+        return subscriberDigests;
     }
 
     Violations violations() {

@@ -16,7 +16,7 @@ public record LedgerExtract(
         Map<Long, Integer> acknowledged,
         List<byte[]> doubts,
         List<Claim> claims,
-        List<Witness.Summary> witnesses,
+        List<SubscriberDigest.Summary> subscriberDigests,
         List<String> violations) {
     public static LedgerExtract of(Ledger ledger) {
         Map<Long, Integer> acknowledged = new TreeMap<>();
@@ -31,14 +31,17 @@ public record LedgerExtract(
                                 .toByteArray())
                         .toList(),
                 List.copyOf(ledger.claims()),
-                ledger.witnesses().stream().map(Witness::summary).toList(),
+                ledger.subscriberDigests().stream()
+                        .map(SubscriberDigest::summary)
+                        .toList(),
                 ledger.violations().list());
     }
 
     public void addTo(Ledger ledger) {
         acknowledged.forEach(ledger::enter);
         claims.forEach(ledger::claim);
-        witnesses.forEach(summary -> ledger.witness(summary.tag()).adopt(summary));
+        subscriberDigests.forEach(
+                summary -> ledger.subscriberDigest(summary.tag()).adopt(summary));
         violations.forEach(ledger::wrongAnswer);
         try {
             for (byte[] append : doubts)

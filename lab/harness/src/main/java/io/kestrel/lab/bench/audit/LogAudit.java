@@ -52,13 +52,13 @@ public final class LogAudit {
     /**
      * Returns the violations; none means that the audit passed.
      *
-     * @param patience how long subscribers get, after the log has been read, to reach its end
+     * @param timeout how long subscribers get, after the log has been read, to reach its end
      */
-    public List<String> run(Duration patience) {
+    public List<String> run(Duration timeout) {
         long start = ledger.start().value();
         long head = agreedHead();
-        Map<String, Witness.Digest> byTag = new HashMap<>();
-        var whole = new Witness.Digest();
+        Map<String, SubscriberDigest.Digest> byTag = new HashMap<>();
+        var whole = new SubscriberDigest.Digest();
         int threads = Math.max(5, Runtime.getRuntime().availableProcessors() / 3);
         try (ExecutorService readers = Executors.newFixedThreadPool(threads)) {
             readers.execute(() -> readInOrder(start, head, whole, byTag));
@@ -72,10 +72,11 @@ public final class LogAudit {
         }
         rules.violations().forEach(violations::add);
         checkUnansweredAppends();
-        long deadline = System.nanoTime() + patience.toNanos();
-        for (Witness witness : ledger.witnesses()) {
-            while (!witness.isDone(head) && System.nanoTime() - deadline < 0) LockSupport.parkNanos(10_000_000);
-            witness.compare(byTag.getOrDefault(witness.tag(), whole), head, violations);
+        long deadline = System.nanoTime() + timeout.toNanos();
+        for (SubscriberDigest subscriberDigest : ledger.subscriberDigests()) {
+            while (!subscriberDigest.isDone(head) && System.nanoTime() - deadline < 0)
+                LockSupport.parkNanos(10_000_000);
+            subscriberDigest.compare(byTag.getOrDefault(subscriberDigest.tag(), whole), head, violations);
         }
         return violations.list();
     }
@@ -95,9 +96,10 @@ public final class LogAudit {
         return head;
     }
 
-    private void readInOrder(long start, long head, Witness.Digest whole, Map<String, Witness.Digest> byTag) {
-        for (Witness witness : ledger.witnesses()) {
-            if (witness.tag() != null) byTag.put(witness.tag(), new Witness.Digest());
+    private void readInOrder(
+            long start, long head, SubscriberDigest.Digest whole, Map<String, SubscriberDigest.Digest> byTag) {
+        for (SubscriberDigest subscriberDigest : ledger.subscriberDigests()) {
+            if (subscriberDigest.tag() != null) byTag.put(subscriberDigest.tag(), new SubscriberDigest.Digest());
         }
         var balances = new BalanceCheck(ledger);
         read(copies.getFirst(), start, head, stored -> {
@@ -106,7 +108,7 @@ public final class LogAudit {
             long placed = Fingerprints.placed(stored);
             whole.add(placed);
             for (String tag : stored.event().tags()) {
-                Witness.Digest digest = byTag.get(tag);
+                SubscriberDigest.Digest digest = byTag.get(tag);
                 if (digest != null) digest.add(placed);
             }
         });

@@ -25,7 +25,7 @@ public final class NodeCopy implements LogCopy {
 
     private static final int PAGE_EVENTS = 4_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration RETRY_FOR = Duration.ofSeconds(60);
 
     private final String address;
     private final ClientRuntime runtime;
@@ -83,7 +83,7 @@ public final class NodeCopy implements LogCopy {
 
     /** A node that is busy, or still catching up, is asked again. */
     private static ReadResult answerTo(NodeHandle node, Read read, CompletableFuture<ReadResult> firstTry) {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        long deadline = System.nanoTime() + RETRY_FOR.toNanos();
         for (CompletableFuture<ReadResult> attempt = firstTry; ; attempt = node.read(read, TIMEOUT)) {
             try {
                 return attempt.join();

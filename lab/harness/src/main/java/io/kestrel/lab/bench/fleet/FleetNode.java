@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A voter or read replica on this machine. */
 final class FleetNode {
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     final String id;
     final String grpc;
@@ -58,7 +58,8 @@ final class FleetNode {
     void cutOff(boolean cut) {
         try {
             var input = running().process().getOutputStream();
-            input.write(((cut ? SeverableSockets.CUT : SeverableSockets.MEND) + "\n").getBytes(StandardCharsets.UTF_8));
+            input.write(
+                    ((cut ? SeverableSockets.CUT : SeverableSockets.RESTORE) + "\n").getBytes(StandardCharsets.UTF_8));
             input.flush();
         } catch (IOException e) {
             throw running().failure(id + " has ended by itself");
@@ -71,7 +72,7 @@ final class FleetNode {
 
     /** Fails at once if its process ends, so a run never passes on the survivors alone. */
     NodeStatus await(String what, Predicate<NodeStatus> condition) {
-        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (true) {
             if (!running().process().isAlive()) throw running().failure(id + " has ended by itself");
             Optional<NodeStatus> status = http.status();

@@ -101,7 +101,9 @@ public final class FleetScenario implements Scenario {
         StageResult alone = calm.getFirst();
         StageResult few = calm.get(1);
         StageResult whole = calm.getLast();
-        Havoc.Outcome havoc = results.stream().map(StageResult::havoc).reduce(Havoc.Outcome.NONE, Havoc.Outcome::plus);
+        FleetFaults.Outcome fleetFaults = results.stream()
+                .map(StageResult::fleetFaults)
+                .reduce(FleetFaults.Outcome.NONE, FleetFaults.Outcome::plus);
         double slowdown = whole.p99Ms() / alone.p99Ms();
         double lagMs = whole.replicaLag().p99Ms();
         double egressRatio = whole.leaderBytesPerSecond() / few.leaderBytesPerSecond();
@@ -117,10 +119,10 @@ public final class FleetScenario implements Scenario {
                 .figure("slowdown", slowdown)
                 .figure("replicaLagP99Ms", lagMs)
                 .figure("leaderEgressRatio", egressRatio)
-                .figure("killed", havoc.killed())
-                .figure("cutOff", havoc.cutOff())
-                .figure("innerNodesHit", havoc.inner())
-                .figure("healSeconds", havoc.healSeconds())
+                .figure("killed", fleetFaults.killed())
+                .figure("cutOff", fleetFaults.cutOff())
+                .figure("innerNodesHit", fleetFaults.inner())
+                .figure("healSeconds", fleetFaults.healSeconds())
                 .target(Target.atMost("slowdown", slowdown, 1.5))
                 .target(Target.atMost("replica lag p99 (ms)", lagMs, 250))
                 .target(Target.atMost("leader egress ratio", egressRatio, 1.5));

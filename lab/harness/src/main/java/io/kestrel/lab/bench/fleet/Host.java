@@ -31,7 +31,7 @@ import java.util.concurrent.Executors;
 
 /** One machine's processes, and its part in each stage. */
 public final class Host implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int AUDITS_AT_ONCE = 6;
 
     private final Run run;
@@ -39,7 +39,7 @@ public final class Host implements AutoCloseable {
     private final int number;
     private final Path folder;
     private final Layout layout;
-    private final Meeting meeting;
+    private final HostBarrier barrier;
     private final ClientRuntime runtime = ClientRuntime.start(4);
     private final KestrelClient observer;
     private final Map<Integer, FleetNode> nodes = new TreeMap<>();
@@ -51,10 +51,10 @@ public final class Host implements AutoCloseable {
         this.number = number;
         folder = run.newFolder("host" + number);
         layout = new Layout(plan, run.options(), folder);
-        meeting = new Meeting(plan, number);
+        barrier = new HostBarrier(plan, number);
         observer = KestrelClient.builder(layout.voterAddresses())
                 .runtime(runtime)
-                .timeout(PATIENCE)
+                .timeout(TIMEOUT)
                 .build();
         for (int node = 0; node < plan.voters() + plan.replicas(); node++) {
             if (plan.hostOfNode(node) == number) nodes.put(node, layout.node(node));
@@ -66,21 +66,21 @@ public final class Host implements AutoCloseable {
         try (var host = new Host(run, plan, number)) {
             host.start();
             for (Stage stage : plan.stages()) host.play(stage, () -> {}, () -> {});
-            host.meeting.waitForAll();
+            host.barrier.waitForAll();
         }
     }
 
     void start() {
         resize(0);
         voters().forEach(FleetNode::status);
-        meeting.waitForAll();
+        barrier.waitForAll();
         if (number == 0) found();
         voters().forEach(voter -> voter.await("ready", NodeStatus::ready));
         for (int server = 0; server < plan.servers(); server++) {
             if (plan.hostOfServer(server) == number)
                 servers.add(new ServerProcess(plan, server, layout.voterAddresses(), layout.log("server" + server)));
         }
-        meeting.waitForAll();
+        barrier.waitForAll();
     }
 
     /** Returns every machine's findings on the first, and none elsewhere. */
@@ -89,36 +89,36 @@ public final class Host implements AutoCloseable {
         resize(stage.replicas());
         replicas().forEach(replica -> replica.await("ready", NodeStatus::ready));
         var lag = new Waits();
-        Havoc.Outcome outcome = Havoc.Outcome.NONE;
+        FleetFaults.Outcome outcome = FleetFaults.Outcome.NONE;
         List<HostFindings.Use> uses;
         long start = freshHead();
         try (var probe = new LagProbe(runtime, layout.voterAddresses().get(number % plan.voters()), replicas())) {
             probe.warmUp();
-            meeting.waitForAll();
+            barrier.waitForAll();
             // News of who has come and gone needs a moment to reach the voters, where clients ask.
             Pacer.sleep(Duration.ofSeconds(3));
             servers.forEach(server -> server.cue(start));
             servers.forEach(ServerProcess::awaitStep);
-            Havoc havoc = stage.faults() ? chooseVictims() : null;
-            meeting.waitForAll();
+            FleetFaults fleetFaults = stage.faults() ? chooseVictims() : null;
+            barrier.waitForAll();
             servers.forEach(server -> server.cue(start));
             Pacer.sleep(plan.warmUp());
             beforeMeasuring.run();
             var use = new ProcessUse(this::pids);
             Map<String, Double> before = use.cpuSeconds();
             long beginNanos = System.nanoTime();
-            if (havoc != null) outcome = havoc.wreak(this::freshHead);
+            if (fleetFaults != null) outcome = fleetFaults.wreak(this::freshHead);
             else lag = probe.measure(plan.length());
             afterMeasuring.run();
             uses = uses(use.coresSince(before, (System.nanoTime() - beginNanos) / 1e9));
         }
         servers.forEach(ServerProcess::awaitStep);
-        meeting.waitForAll();
+        barrier.waitForAll();
         long head = freshHead();
         servers.forEach(server -> server.cue(head));
         List<ServerProcess.Findings> sold =
                 servers.stream().map(ServerProcess::awaitFindings).toList();
-        return meeting.gather(
+        return barrier.gather(
                 new HostFindings(sold, audit(start, head), uses, lag.encode(), outcome), HostFindings.class);
     }
 
@@ -140,7 +140,7 @@ public final class Host implements AutoCloseable {
     }
 
     void dismiss() {
-        meeting.waitForAll();
+        barrier.waitForAll();
     }
 
     private void found() {
@@ -157,7 +157,7 @@ public final class Host implements AutoCloseable {
                         return false;
                     }
                 },
-                PATIENCE);
+                TIMEOUT);
         if (!founded)
             throw new ClusterException(
                     "Cannot found the cluster: " + voters().getFirst().status().waitingFor());
@@ -170,10 +170,10 @@ public final class Host implements AutoCloseable {
         });
     }
 
-    private Havoc chooseVictims() {
+    private FleetFaults chooseVictims() {
         String follower = leader().map(NodeStatus::node).orElse("").equals("n2") ? "n3" : "n2";
         int earlier = plan.victimsBefore(number);
-        return new Havoc(
+        return new FleetFaults(
                 replicas(),
                 earlier,
                 plan.victimsBefore(number + 1) - earlier,
@@ -237,7 +237,7 @@ public final class Host implements AutoCloseable {
 
     @Override
     public void close() {
-        meeting.close();
+        barrier.close();
         servers.forEach(ServerProcess::close);
         nodes.values().forEach(FleetNode::kill);
         observer.close();

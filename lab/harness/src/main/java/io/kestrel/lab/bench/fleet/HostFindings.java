@@ -9,7 +9,11 @@ import java.util.List;
  * @param lag as {@link Waits#encode} gives it
  */
 record HostFindings(
-        List<ServerProcess.Findings> servers, List<Node> nodes, List<Use> uses, String lag, Havoc.Outcome havoc) {
+        List<ServerProcess.Findings> servers,
+        List<Node> nodes,
+        List<Use> uses,
+        String lag,
+        FleetFaults.Outcome fleetFaults) {
     /** @param digest of the stage's events, as the node serves them */
     record Node(String id, long depth, int children, String hash, LogDigest digest) {}
 

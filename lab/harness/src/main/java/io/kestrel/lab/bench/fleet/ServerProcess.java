@@ -45,7 +45,7 @@ public final class ServerProcess implements AutoCloseable {
         command.addAll(List.of("-cp", NodeSpec.classPath(), ServerProcess.class.getName()));
         // One address is all that a client needs. They are spread, as behind a name with several.
         command.addAll(List.of(
-                Meeting.JSON.valueToTree(plan).toString(),
+                HostBarrier.JSON.valueToTree(plan).toString(),
                 Integer.toString(number),
                 voters.get(number % voters.size())));
         child = new Child(new ProcessBuilder(command), log, true);
@@ -53,7 +53,7 @@ public final class ServerProcess implements AutoCloseable {
     }
 
     public static void main(String[] arguments) throws IOException {
-        FleetPlan plan = Meeting.JSON.readValue(arguments[0], FleetPlan.class);
+        FleetPlan plan = HostBarrier.JSON.readValue(arguments[0], FleetPlan.class);
         var cues = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         try (ClientRuntime runtime = ClientRuntime.start(2)) {
             for (FleetPlan.Stage stage : plan.stages()) {
@@ -65,10 +65,10 @@ public final class ServerProcess implements AutoCloseable {
                 try (var server = new LoneServer(plan.onSale(), Integer.parseInt(arguments[1]), start, clients)) {
                     System.out.println("connected");
                     cues.readLine();
-                    Phase phase = server.sell(stage.faults() ? Havoc.LENGTH : plan.length(), !stage.faults());
+                    Phase phase = server.sell(stage.faults() ? FleetFaults.LENGTH : plan.length(), !stage.faults());
                     System.out.println("stopped");
                     LedgerExtract ledger = server.finish(Long.parseLong(cues.readLine()));
-                    System.out.println(Meeting.JSON.writeValueAsString(findings(ledger, phase, server)));
+                    System.out.println(HostBarrier.JSON.writeValueAsString(findings(ledger, phase, server)));
                 }
             }
             cues.readLine();
@@ -112,7 +112,7 @@ public final class ServerProcess implements AutoCloseable {
 
     Findings awaitFindings() {
         try {
-            return Meeting.JSON.readValue(awaitStep(), Findings.class);
+            return HostBarrier.JSON.readValue(awaitStep(), Findings.class);
         } catch (IOException e) {
             throw child.failure("An application server's findings cannot be read: " + e);
         }

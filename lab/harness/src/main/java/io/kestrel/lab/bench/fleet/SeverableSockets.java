@@ -19,13 +19,13 @@ import java.nio.charset.StandardCharsets;
  */
 public final class SeverableSockets implements Sockets {
     static final String CUT = "cut";
-    static final String MEND = "mend";
+    static final String RESTORE = "restore";
 
     private volatile boolean cut;
 
     private SeverableSockets() {}
 
-    /** Cut and mended by lines on this process's standard input. */
+    /** Cut and restored by lines on this process's standard input. */
     public static Sockets obeyingStandardInput() {
         var sockets = new SeverableSockets();
         Thread.ofPlatform()

@@ -68,8 +68,10 @@ record StageResult(Stage stage, List<HostFindings> hosts, double leaderBytesPerS
         return failures;
     }
 
-    Havoc.Outcome havoc() {
-        return hosts.stream().map(HostFindings::havoc).reduce(Havoc.Outcome.NONE, Havoc.Outcome::plus);
+    FleetFaults.Outcome fleetFaults() {
+        return hosts.stream()
+                .map(HostFindings::fleetFaults)
+                .reduce(FleetFaults.Outcome.NONE, FleetFaults.Outcome::plus);
     }
 
     double peakMiB(String kind) {

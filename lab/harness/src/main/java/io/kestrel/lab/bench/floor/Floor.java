@@ -20,7 +20,7 @@ import java.util.List;
 /** Runs the floor's processes, as many and with the same JVM flags as the nodes of any other scenario. */
 public final class Floor implements AutoCloseable {
     static final String ANSWER = "answer ";
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final Path folder;
     private final List<Child> nodes = new ArrayList<>();
@@ -76,10 +76,10 @@ public final class Floor implements AutoCloseable {
             nodes.add(new Child(new ProcessBuilder(command), folder.resolve("n" + i + ".log"), true));
         }
         nodes.forEach(node -> ask(node, "role"));
-        if (!Pacer.await(() -> ask(nodes.getFirst(), "found").equals("true"), PATIENCE)) {
+        if (!Pacer.await(() -> ask(nodes.getFirst(), "found").equals("true"), TIMEOUT)) {
             throw nodes.getFirst().failure("The floor's cluster could not be founded");
         }
-        Pacer.await(() -> !roles().contains("UNCONFIRMED") && roles().contains("LEADER"), PATIENCE);
+        Pacer.await(() -> !roles().contains("UNCONFIRMED") && roles().contains("LEADER"), TIMEOUT);
         int leader = roles().indexOf("LEADER");
         if (leader < 0) throw nodes.getFirst().failure("The floor's cluster elected no leader");
         return nodes.get(leader);
@@ -92,7 +92,7 @@ public final class Floor implements AutoCloseable {
     private List<String> audit(String proposed) {
         return nodes.parallelStream()
                 .map(node -> {
-                    Pacer.await(() -> ask(node, "head").equals(proposed), PATIENCE);
+                    Pacer.await(() -> ask(node, "head").equals(proposed), TIMEOUT);
                     return ask(node, "chain");
                 })
                 .filter(chain -> !chain.equals(proposed))

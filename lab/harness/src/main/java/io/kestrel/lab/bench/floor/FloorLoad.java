@@ -30,7 +30,7 @@ final class FloorLoad {
     private static final int MOST_BATCHES_IN_FLIGHT = 8;
     private static final int MOST_APPENDS_IN_BATCH = 2_000;
     private static final long TICK_NANOS = 100_000;
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private record Proposal(long[] intendedNanos, int events, int bytes) {}
 
@@ -69,7 +69,7 @@ final class FloorLoad {
         long startNanos = System.nanoTime();
         measureFromNanos = startNanos + warmUp.toNanos();
         endNanos = measureFromNanos + length.toNanos();
-        long deadline = endNanos + PATIENCE.toNanos();
+        long deadline = endNanos + TIMEOUT.toNanos();
         long term = consensus.term();
         ChainHead tip = ChainHead.EMPTY;
         long[] intended = new long[MOST_APPENDS_IN_BATCH];

@@ -30,9 +30,9 @@ public final class ApplicationServers implements AutoCloseable {
     public static final Duration DEADLINE = Duration.ofSeconds(30);
 
     private final List<KestrelClient> clients = new ArrayList<>();
-    private final List<Till> tills = new ArrayList<>();
-    private final Map<ScheduledExecutorService, List<Till>> tillsByLoop = new LinkedHashMap<>();
-    private final ThreadLocal<List<Till>> nearby = ThreadLocal.withInitial(() -> tills);
+    private final List<MeteredClient> meteredClients = new ArrayList<>();
+    private final Map<ScheduledExecutorService, List<MeteredClient>> tillsByLoop = new LinkedHashMap<>();
+    private final ThreadLocal<List<MeteredClient>> nearby = ThreadLocal.withInitial(() -> meteredClients);
 
     /** Returns once each has had an answer from the cluster. */
     public ApplicationServers(TestBed bed, int count, Rules rules, Checks checks, Meter meter) {
@@ -54,10 +54,10 @@ public final class ApplicationServers implements AutoCloseable {
             List<KestrelClient> own, Rules rules, Function<AsyncClient, BoxOffice> office, Meter meter, Ledger ledger) {
         for (KestrelClient client : own) {
             clients.add(client);
-            tills.add(new Till(office.apply(client.async()), rules, meter, ledger));
+            meteredClients.add(new MeteredClient(office.apply(client.async()), rules, meter, ledger));
             tillsByLoop
                     .computeIfAbsent(client.async().executor(), _ -> new ArrayList<>())
-                    .add(tills.getLast());
+                    .add(meteredClients.getLast());
         }
         tillsByLoop.forEach((loop, onIt) -> loop.execute(() -> nearby.set(onIt)));
         Read nothing = Read.of(Selection.count(Query.tagged("bench:connected")));
@@ -74,8 +74,8 @@ public final class ApplicationServers implements AutoCloseable {
     }
 
     /** Any one, as behind a load balancer. On one of the {@link #loops}, it is one of those that run there. */
-    public Till any(RandomGenerator random) {
-        List<Till> choice = nearby.get();
+    public MeteredClient any(RandomGenerator random) {
+        List<MeteredClient> choice = nearby.get();
         return choice.get(random.nextInt(choice.size()));
     }
 

@@ -4,7 +4,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.audit.LedgerExtract;
-import io.kestrel.lab.bench.audit.Witness;
+import io.kestrel.lab.bench.audit.SubscriberDigest;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
@@ -31,7 +31,7 @@ public final class LoneServer implements AutoCloseable {
     private static final int PAYLOAD_POOL_BYTES = 256 << 10;
     private static final double RATE_WITHOUT_RAMP = 50;
     private static final int MOST_IN_FLIGHT = 10_000;
-    private static final Duration PATIENCE = Duration.ofSeconds(90);
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     private final OnSalePlan plan;
     private final int number;
@@ -42,7 +42,7 @@ public final class LoneServer implements AutoCloseable {
     private final ApplicationServers server;
     private final KestrelClient subscriber;
     private final Subscription subscription;
-    private final Witness witness;
+    private final SubscriberDigest subscriberDigest;
 
     /**
      * Connects and subscribes.
@@ -61,10 +61,10 @@ public final class LoneServer implements AutoCloseable {
         String tag = number % SERVERS_PER_READER == 0
                 ? null
                 : TicketEvents.showTag(catalogue.show(number).id());
-        witness = ledger.witness(tag);
+        subscriberDigest = ledger.subscriberDigest(tag);
         // Whoever reads everything is a service of its own, and does not hold up a server's buyers.
         subscriber = tag == null ? clients.get() : client;
-        subscription = Subscribers.follow(subscriber, witness, tag, start, meter);
+        subscription = Subscribers.follow(subscriber, subscriberDigest, tag, start, meter);
     }
 
     /** Warms up, and then measures for {@code length}, with its share of the crowd half way. */
@@ -86,14 +86,14 @@ public final class LoneServer implements AutoCloseable {
             Pacer.sleep(length);
             phase = meter.endPhase();
         }
-        meter.awaitIdle(PATIENCE);
+        meter.awaitIdle(TIMEOUT);
         meter.awaitAnswers(phase, Duration.ZERO);
         return phase;
     }
 
     /** Once every server has stopped: gives the subscriber time to reach {@code head}, and sums up what was seen. */
     public LedgerExtract finish(long head) {
-        Pacer.await(() -> witness.isDone(head), PATIENCE);
+        Pacer.await(() -> subscriberDigest.isDone(head), TIMEOUT);
         return LedgerExtract.of(ledger);
     }
 

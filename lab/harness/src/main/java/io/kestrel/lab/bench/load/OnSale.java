@@ -36,7 +36,7 @@ public final class OnSale implements AutoCloseable {
     private static final double HEADROOM = 1.005;
 
     private static final int LONGEST_BACKLOG_SECONDS = 5;
-    private static final Duration PATIENCE = ApplicationServers.DEADLINE.plusSeconds(10);
+    private static final Duration TIMEOUT = ApplicationServers.DEADLINE.plusSeconds(10);
 
     private final TestBed bed;
     private final OnSalePlan plan;
@@ -154,7 +154,7 @@ public final class OnSale implements AutoCloseable {
     /** Stops the arrivals and waits for the answers. */
     public void stop() {
         shoppers.forEach(Shoppers::close);
-        meter.awaitIdle(PATIENCE);
+        meter.awaitIdle(TIMEOUT);
         for (Phase phase : phases) meter.awaitAnswers(phase, Duration.ZERO);
     }
 

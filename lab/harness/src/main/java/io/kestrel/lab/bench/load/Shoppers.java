@@ -124,7 +124,7 @@ final class Shoppers implements AutoCloseable {
     }
 
     /** One order, from its hold to its end. It has one step under way at a time, and starts each on the pacer's thread. */
-    private final class Basket implements Till.Receipt, LongConsumer {
+    private final class Basket implements MeteredClient.Receipt, LongConsumer {
         private final String fan;
         private final Show show;
         private final int[] seats;
@@ -154,12 +154,12 @@ final class Shoppers implements AutoCloseable {
         @Override
         public void accept(long intended) {
             var booking = new Booking(nextOrder(intended), lastStepAt);
-            Till till = servers.any(random);
+            MeteredClient meteredClient = servers.any(random);
             step = step == Step.PAYMENT ? Step.REFUND : fate == Fate.RELEASED ? Step.RELEASE : Step.PAYMENT;
             switch (step) {
-                case RELEASE -> till.release(booking, intended, this);
-                case REFUND -> till.refund(booking, intended, this);
-                default -> till.pay(booking, intended, this);
+                case RELEASE -> meteredClient.release(booking, intended, this);
+                case REFUND -> meteredClient.refund(booking, intended, this);
+                default -> meteredClient.pay(booking, intended, this);
             }
         }
 

@@ -6,7 +6,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.lab.bench.TestBed;
 import io.kestrel.lab.bench.audit.Ledger;
-import io.kestrel.lab.bench.audit.Witness;
+import io.kestrel.lab.bench.audit.SubscriberDigest;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.model.Position;
@@ -52,8 +52,8 @@ final class Subscribers implements AutoCloseable {
 
     /** In place, as a service that reads a whole busy log would. It ends with its client. */
     private void followEverything(KestrelClient client) {
-        Witness witness = ledger.witness(null);
-        EventVisitor visitor = witness.new Visitor() {
+        SubscriberDigest subscriberDigest = ledger.subscriberDigest(null);
+        EventVisitor visitor = subscriberDigest.new Visitor() {
             private long runMillis;
             private int run;
 
@@ -82,24 +82,28 @@ final class Subscribers implements AutoCloseable {
         };
         client.async()
                 .follow(Query.ALL, ledger.start(), visitor)
-                .whenComplete((ended, failure) -> witness.failed("ended early: " + failure));
+                .whenComplete((ended, failure) -> subscriberDigest.failed("ended early: " + failure));
     }
 
     private void subscribe(KestrelClient client, String tag) {
-        subscriptions.add(follow(client, ledger.witness(tag), tag, ledger.start(), meter));
+        subscriptions.add(follow(client, ledger.subscriberDigest(tag), tag, ledger.start(), meter));
     }
 
     static Subscription follow(
-            KestrelClient client, Witness witness, @Nullable String tag, Position after, Meter meter) {
+            KestrelClient client,
+            SubscriberDigest subscriberDigest,
+            @Nullable String tag,
+            Position after,
+            Meter meter) {
         Subscription subscription = client.subscribe(tag == null ? Query.ALL : Query.tagged(tag), after);
         subscription
                 .forEach(
                         delivery -> {
                             timeLag(delivery.events(), meter);
-                            witness.saw(delivery);
+                            subscriberDigest.saw(delivery);
                         },
                         Runnable::run)
-                .whenComplete((ended, failure) -> witness.failed("ended early: " + failure));
+                .whenComplete((ended, failure) -> subscriberDigest.failed("ended early: " + failure));
         return subscription;
     }
 

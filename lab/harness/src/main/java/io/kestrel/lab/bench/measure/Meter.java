@@ -88,15 +88,15 @@ public final class Meter {
         rush = new Rush(fromNanos, untilNanos);
     }
 
-    /** Waits for the calls of one phase, and counts those still open after {@code patience} as unanswered. */
-    public void awaitAnswers(Phase phase, Duration patience) {
-        Pacer.await(() -> phase.open.sum() <= 0, patience);
+    /** Waits for the calls of one phase, and counts those still open after {@code timeout} as unanswered. */
+    public void awaitAnswers(Phase phase, Duration timeout) {
+        Pacer.await(() -> phase.open.sum() <= 0, timeout);
         phase.otherBystanders.neverAnswered(Math.max(0, phase.open.sumThenReset()));
     }
 
-    /** Whether every call ended within {@code patience}. */
-    public boolean awaitIdle(Duration patience) {
-        return Pacer.await(() -> inFlight.get() == 0, patience);
+    /** Whether every call ended within {@code timeout}. */
+    public boolean awaitIdle(Duration timeout) {
+        return Pacer.await(() -> inFlight.get() == 0, timeout);
     }
 
     public int inFlight() {

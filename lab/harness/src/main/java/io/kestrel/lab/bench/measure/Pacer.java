@@ -27,7 +27,7 @@ public final class Pacer implements AutoCloseable {
     private final SplittableRandom random;
     private final boolean sparse;
 
-    private final Agenda agenda = new Agenda(System.nanoTime());
+    private final TimerWheel timers = new TimerWheel(System.nanoTime());
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private volatile @Nullable Thread thread;
     private volatile @Nullable Long endNanos;
@@ -67,12 +67,12 @@ public final class Pacer implements AutoCloseable {
 
     /** Runs {@code task} once, at a time of {@link System#nanoTime}. Any thread may call this. */
     public void at(long dueNanos, LongConsumer task) {
-        add(new Agenda.Entry(dueNanos, task));
+        add(new TimerWheel.Entry(dueNanos, task));
     }
 
     /** Runs {@code task} from now on as independent arrivals (a Poisson process) at a positive rate that may vary. */
     public void repeat(LongToDoubleFunction perSecondAt, LongConsumer task) {
-        add(new Agenda.Entry(System.nanoTime(), task, perSecondAt));
+        add(new TimerWheel.Entry(System.nanoTime(), task, perSecondAt));
     }
 
     /** Runs {@code work} on the pacer's thread as soon as it can. That is the cheap way to plan many tasks. */
@@ -103,9 +103,9 @@ public final class Pacer implements AutoCloseable {
         sleepUntil(System.nanoTime() + time.toNanos());
     }
 
-    /** Whether {@code condition} came true within {@code patience}. */
-    public static boolean await(BooleanSupplier condition, Duration patience) {
-        long deadline = System.nanoTime() + patience.toNanos();
+    /** Whether {@code condition} came true within {@code timeout}. */
+    public static boolean await(BooleanSupplier condition, Duration timeout) {
+        long deadline = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadline > 0) return false;
             sleep(Duration.ofMillis(5));
@@ -113,19 +113,19 @@ public final class Pacer implements AutoCloseable {
         return true;
     }
 
-    private void add(Agenda.Entry entry) {
+    private void add(TimerWheel.Entry entry) {
         if (sparse)
             executor.schedule(
                     () -> guarded(() -> run(entry)), entry.dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        else if (Thread.currentThread().equals(thread)) agenda.add(entry);
-        else execute(() -> agenda.add(entry));
+        else if (Thread.currentThread().equals(thread)) timers.add(entry);
+        else execute(() -> timers.add(entry));
     }
 
-    private void run(Agenda.Entry entry) {
+    private void run(TimerWheel.Entry entry) {
         entry.task.accept(entry.dueNanos);
         if (entry.perSecondAt == null) return;
         long gapNanos = Math.round(random.nextExponential() * 1e9 / entry.perSecondAt.applyAsDouble(entry.dueNanos));
-        add(new Agenda.Entry(entry.dueNanos + gapNanos, entry.task, entry.perSecondAt));
+        add(new TimerWheel.Entry(entry.dueNanos + gapNanos, entry.task, entry.perSecondAt));
     }
 
     private void turn() {
@@ -138,7 +138,7 @@ public final class Pacer implements AutoCloseable {
         Long end = endNanos;
         long nowNanos = end == null ? System.nanoTime() : end;
         for (int i = 0; i < TASKS_PER_TURN; i++) {
-            Agenda.Entry due = agenda.takeDue(nowNanos);
+            TimerWheel.Entry due = timers.takeDue(nowNanos);
             if (i == 0) lateNanos = due == null ? 0 : nowNanos - due.dueNanos;
             if (due == null) {
                 if (end != null) finished.complete(null);

@@ -17,22 +17,22 @@ import java.util.stream.Stream;
 final class Drill {
     private static final Duration OUTAGE = Duration.ofSeconds(3);
     private static final Duration CALM = Duration.ofSeconds(2);
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final Fault fault;
     private final TestBed bed;
     private final LocalCluster cluster;
-    private final Switchboard switchboard;
+    private final NodeProxies proxies;
     private final OnSale sale;
     private final double eventsPerSecond;
     private long settledTerm;
     private long electionsWithoutFault;
 
-    Drill(Fault fault, TestBed bed, Switchboard switchboard, OnSale sale, double eventsPerSecond) {
+    Drill(Fault fault, TestBed bed, NodeProxies proxies, OnSale sale, double eventsPerSecond) {
         this.fault = fault;
         this.bed = bed;
         this.cluster = bed.cluster();
-        this.switchboard = switchboard;
+        this.proxies = proxies;
         this.sale = sale;
         this.eventsPerSecond = eventsPerSecond;
         settledTerm = leaderTerm();
@@ -68,14 +68,14 @@ final class Drill {
         countElections();
         boolean leads = cluster.leader().id().equals(node.id());
         bed.timeline().mark(fault.label() + " " + node.id());
-        Runnable mend = harm(node);
+        Runnable restore = harm(node);
         if (fault != Fault.ROLLING) Pacer.sleep(OUTAGE);
         if (leads) {
-            if (!Pacer.await(() -> leaderTerm() > settledTerm, PATIENCE)) throw stuck("No other node took over");
+            if (!Pacer.await(() -> leaderTerm() > settledTerm, TIMEOUT)) throw stuck("No other node took over");
             settledTerm = leaderTerm();
         }
-        mend.run();
-        if (!Pacer.await(() -> hasCaughtUp(node), PATIENCE)) throw stuck(node + " did not catch up");
+        restore.run();
+        if (!Pacer.await(() -> hasCaughtUp(node), TIMEOUT)) throw stuck(node + " did not catch up");
         Pacer.sleep(CALM);
     }
 
@@ -94,7 +94,7 @@ final class Drill {
                 node.pause();
                 yield node::resume;
             }
-            case PARTITION -> switchboard.cutOff(node);
+            case PARTITION -> proxies.cutOff(node);
         };
     }
 
@@ -117,6 +117,6 @@ final class Drill {
     }
 
     private ClusterException stuck(String what) {
-        return new ClusterException(what + " within " + PATIENCE.toSeconds() + " s.\n" + cluster.describe());
+        return new ClusterException(what + " within " + TIMEOUT.toSeconds() + " s.\n" + cluster.describe());
     }
 }

@@ -60,14 +60,14 @@ public final class FailoverScenario implements Scenario {
                     ROUND.multipliedBy(fault == Fault.ROLLING ? run.options().nodes() : times);
             OnSalePlan plan = run.options().plan().lasting(length);
             run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
-            try (var switchboard = new Switchboard();
+            try (var proxies = new NodeProxies();
                     TestBed bed = TestBed.start(
                             run,
                             fault.label(),
-                            fault == Fault.PARTITION ? switchboard::wire : spec -> spec,
-                            switchboard::clientAddress);
+                            fault == Fault.PARTITION ? proxies::wire : spec -> spec,
+                            proxies::clientAddress);
                     OnSale sale = OnSale.start(bed, plan, checks)) {
-                var drill = new Drill(fault, bed, switchboard, sale, plan.rate() * Mix.EVENTS_PER_APPEND);
+                var drill = new Drill(fault, bed, proxies, sale, plan.rate() * Mix.EVENTS_PER_APPEND);
                 phases.put(fault, drill.run(rounds));
                 elections += drill.electionsWithoutFault();
                 run.report().audited(sale.stopAndAudit());

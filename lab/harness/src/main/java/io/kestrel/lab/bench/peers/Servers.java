@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 /** The processes, ports and connections of one peer, which are given back in the reverse order of their making. */
 final class Servers implements AutoCloseable {
     static final String HOST = "127.0.0.1";
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final Path folder;
     private final Deque<Runnable> undo = new ArrayDeque<>();
@@ -74,7 +74,7 @@ final class Servers implements AutoCloseable {
                 return false;
             }
         };
-        if (!Pacer.await(quietly, PATIENCE) || !server.process().isAlive()) throw server.failure("It did not start");
+        if (!Pacer.await(quietly, TIMEOUT) || !server.process().isAlive()) throw server.failure("It did not start");
     }
 
     void onClose(Runnable step) {

@@ -66,17 +66,17 @@ public final class CatchUpScenario implements Scenario {
         BenchOptions options = run.options();
         if (options.connect().isEmpty() != (elsewhere == null) || options.nodes() < 3)
             throw new ClusterException("Catching up needs 3 nodes or more: its own, or --connect with --returning.");
-        Absence absence = Absence.of(options, behind);
-        if (elsewhere == null) runHere(run, absence);
-        else runAcross(run, absence, elsewhere);
+        CatchUpPlan catchUpPlan = CatchUpPlan.of(options, behind);
+        if (elsewhere == null) runHere(run, catchUpPlan);
+        else runAcross(run, catchUpPlan, elsewhere);
     }
 
-    private static void runAcross(Run run, Absence absence, Elsewhere away) {
+    private static void runAcross(Run run, CatchUpPlan catchUpPlan, Elsewhere away) {
         try (TestBed bed = TestBed.open(run, "the return").continuingPast();
-                OnSale sale = OnSale.start(bed, absence.plan())) {
+                OnSale sale = OnSale.start(bed, catchUpPlan.plan())) {
             sale.warmUp();
-            Runnable awaitCalm = () -> sleepUntil(away.startsAt.minus(absence.calm()));
-            measure(run, bed, sale, new Absentee(away.address, awaitCalm, () -> {}, () -> {}), absence);
+            Runnable awaitCalm = () -> sleepUntil(away.startsAt.minus(catchUpPlan.calm()));
+            measure(run, bed, sale, new Absentee(away.address, awaitCalm, () -> {}, () -> {}), catchUpPlan);
         }
     }
 
@@ -88,12 +88,12 @@ public final class CatchUpScenario implements Scenario {
         Pacer.sleep(spare);
     }
 
-    private void runHere(Run run, Absence absence) {
-        OnSalePlan plan = absence.plan();
-        long missed = absence.missedEvents();
-        int dataBytes = absence.dataBytes();
+    private void runHere(Run run, CatchUpPlan catchUpPlan) {
+        OnSalePlan plan = catchUpPlan.plan();
+        long missed = catchUpPlan.missedEvents();
+        int dataBytes = catchUpPlan.dataBytes();
         double saleEvents =
-                Mix.events(plan.rate(), plan.warmUp(), absence.calm().plus(absence.expected()));
+                Mix.events(plan.rate(), plan.warmUp(), catchUpPlan.calm().plus(catchUpPlan.expected()));
         run.requireDiskFor(missed + saleEvents, (int)
                 ((missed * dataBytes + saleEvents * plan.dataBytes()) / (missed + saleEvents)));
 
@@ -114,7 +114,11 @@ public final class CatchUpScenario implements Scenario {
                     if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
                 };
                 double seconds = measure(
-                        run, bed, sale, new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive), absence);
+                        run,
+                        bed,
+                        sale,
+                        new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive),
+                        catchUpPlan);
                 if (plain != null) compare(run.report(), plain, PlainCopy.bytesIn(away.dataDir()) / seconds);
             }
         }
@@ -146,29 +150,29 @@ public final class CatchUpScenario implements Scenario {
     }
 
     /** Returns how many seconds it took to catch up. */
-    private static double measure(Run run, TestBed bed, OnSale sale, Absentee away, Absence absence) {
+    private static double measure(Run run, TestBed bed, OnSale sale, Absentee away, CatchUpPlan catchUpPlan) {
         Report report = run.report();
-        Duration patience = absence.patience();
+        Duration timeout = catchUpPlan.timeout();
         var reached = new AtomicLong();
         Phase before;
         Phase during;
         long termBefore;
         long missed;
-        try (var doubter = new Doubter(bed, away.address)) {
+        try (var catchUpReader = new CatchUpReader(bed, away.address)) {
             termBefore = bed.status().term();
             away.awaitCalm.run();
-            before = sale.measure(absence.calm());
+            before = sale.measure(catchUpPlan.calm());
             missed = bed.ledger().highestAcknowledged();
             bed.timeline()
                     .gauge(BEHIND, away.address, () -> (double) bed.ledger().highestAcknowledged() - reached.get());
             bed.timeline().mark("the voter returns");
 
             during = sale.measure(() -> {
-                doubter.start();
+                catchUpReader.start();
                 away.start.run();
-                if (!Pacer.await(() -> hasCaughtUp(bed, away, doubter, reached), patience))
+                if (!Pacer.await(() -> hasCaughtUp(bed, away, catchUpReader, reached), timeout))
                     throw new ClusterException(
-                            "The voter did not catch up in " + patience.toSeconds() + " s: " + doubter.status());
+                            "The voter did not catch up in " + timeout.toSeconds() + " s: " + catchUpReader.status());
             });
             bed.timeline().mark("caught up");
             run.say("Caught up %,d events in %.1f s. The p99 so far: %.1f ms before, %.1f during"
@@ -177,9 +181,11 @@ public final class CatchUpScenario implements Scenario {
                             during.seconds(),
                             before.bystanders().p99Ms(),
                             during.bystanders().p99Ms()));
-            if (!Pacer.await(() -> doubter.answered() > 0, patience))
+            if (!Pacer.await(() -> catchUpReader.answered() > 0, timeout))
                 bed.ledger().wrongAnswer("the returning voter is ready, but answers no read");
-            report.figure("readsOfReturningNode", Map.of("right", doubter.answered(), "refused", doubter.refused()));
+            report.figure(
+                    "readsOfReturningNode",
+                    Map.of("right", catchUpReader.answered(), "refused", catchUpReader.refused()));
         }
         long elections = bed.status().term() - termBefore;
         report.audited(sale.stopAndAudit());
@@ -198,8 +204,8 @@ public final class CatchUpScenario implements Scenario {
                 .figure("slowdown", slowdown)
                 .figure("longestGapMs", during.longestGapMs())
                 .figure("elections", elections)
-                .figure("missedEventDataBytes", absence.dataBytes())
-                .target(Target.atLeast("events caught up a second", rate, Absence.WANTED_EVENTS_PER_SECOND))
+                .figure("missedEventDataBytes", catchUpPlan.dataBytes())
+                .target(Target.atLeast("events caught up a second", rate, CatchUpPlan.WANTED_EVENTS_PER_SECOND))
                 .target(Target.atMost("slowdown", slowdown, MOST_SLOWDOWN))
                 .target(Target.atMost("longest gap (ms)", during.longestGapMs(), LONGEST_GAP_MS))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
@@ -208,11 +214,11 @@ public final class CatchUpScenario implements Scenario {
     }
 
     /** It is ready, and has indexed all that had been acknowledged a moment ago. */
-    private static boolean hasCaughtUp(TestBed bed, Absentee away, Doubter doubter, AtomicLong reached) {
+    private static boolean hasCaughtUp(TestBed bed, Absentee away, CatchUpReader catchUpReader, AtomicLong reached) {
         long goal = bed.ledger().highestAcknowledged();
         Pacer.sleep(POLL);
         away.requireAlive.run();
-        NodeStatus status = doubter.status();
+        NodeStatus status = catchUpReader.status();
         if (status == null) return false;
         reached.set((long) Double.parseDouble(String.valueOf(status.details().get("indexHead"))));
         return status.ready() && reached.get() >= goal;

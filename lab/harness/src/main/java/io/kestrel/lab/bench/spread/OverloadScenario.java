@@ -24,7 +24,7 @@ public final class OverloadScenario implements Scenario {
     private static final Duration LENGTH = Duration.ofSeconds(10);
     private static final Duration WARM_UP = Duration.ofSeconds(35);
     private static final Duration SLICE = Duration.ofMillis(250);
-    private static final Duration PATIENCE = Duration.ofSeconds(45);
+    private static final Duration TIMEOUT = Duration.ofSeconds(45);
     private static final int SLICES_OF_CALM = 4;
     private static final int MOST_PEAKS = 6;
     private static final int SERVERS = 400;
@@ -98,7 +98,7 @@ public final class OverloadScenario implements Scenario {
             // Two nodes cannot do the work of three, so this is what the rush after the kill is held against.
             double peakOfTheRest = peak(half.dividedBy(5), length);
             rush.close();
-            meter.awaitIdle(PATIENCE);
+            meter.awaitIdle(TIMEOUT);
             leader.start();
 
             // The median, since one slow second among the calm ones would make any recovery look quick.
@@ -150,7 +150,7 @@ public final class OverloadScenario implements Scenario {
             Pacer.sleep(leadIn);
             // A node that was overloaded while it was cold goes on refusing until it has had a rest.
             rush.close();
-            meter.awaitIdle(PATIENCE);
+            meter.awaitIdle(TIMEOUT);
             Pacer.sleep(length.multipliedBy(2).dividedBy(3));
             rush.keepUnderWay(buyersAtPeak);
             Pacer.sleep(length.dividedBy(5));
@@ -169,7 +169,7 @@ public final class OverloadScenario implements Scenario {
             offer("calm", CALM * peak);
             List<Phase> slices = rush.measureSlices(SLICE, length.dividedBy(SLICE));
             rush.close();
-            meter.awaitIdle(PATIENCE);
+            meter.awaitIdle(TIMEOUT);
             slices.forEach(slice -> meter.awaitAnswers(slice, Duration.ZERO));
             return slices;
         }

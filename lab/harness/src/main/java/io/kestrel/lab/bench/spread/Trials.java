@@ -27,7 +27,7 @@ final class Trials implements RateSearch.Trial {
     private static final Duration SHORT_TRIAL = Duration.ofSeconds(3);
     private static final Duration LEAD_IN = Duration.ofMillis(500);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
-    private static final Duration PATIENCE = Duration.ofSeconds(45);
+    private static final Duration TIMEOUT = Duration.ofSeconds(45);
     private static final double PURCHASES_PER_PACER = 60_000;
     private static final int SHOWS = 3_000;
     private static final long FIRST_SEATS = 2_000_000;
@@ -129,7 +129,7 @@ final class Trials implements RateSearch.Trial {
                 () -> meter.inFlight() > rate + 100 || pacers.stream().anyMatch(pacer -> pacer.isLateBy(LONGEST_WAIT)),
                 length));
         pacers.forEach(Pacer::close);
-        meter.awaitIdle(PATIENCE);
+        meter.awaitIdle(TIMEOUT);
         meter.awaitAnswers(phase, Duration.ZERO);
         return phase;
     }

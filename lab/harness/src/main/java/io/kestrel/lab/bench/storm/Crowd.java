@@ -27,7 +27,7 @@ final class Crowd {
 
     private final String name;
     private final Returns returns;
-    private final Manner manner;
+    private final BuyingStrategy strategy;
     private final Rules rules;
     private final Ledger ledger;
     private final List<Order> orders = new ArrayList<>();
@@ -37,10 +37,17 @@ final class Crowd {
     private final Waits refusals = new Waits();
 
     /** @param name names the show, the code and the fans */
-    Crowd(String name, int buyers, Manner manner, long uses, Returns returns, Ledger ledger, Supplier<Data> data) {
+    Crowd(
+            String name,
+            int buyers,
+            BuyingStrategy strategy,
+            long uses,
+            Returns returns,
+            Ledger ledger,
+            Supplier<Data> data) {
         this.name = name;
         this.returns = returns;
-        this.manner = manner;
+        this.strategy = strategy;
         this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses);
         this.ledger = ledger;
         this.tally = new Tally(buyers);
@@ -51,12 +58,12 @@ final class Crowd {
     }
 
     /** Returns when everyone has been answered or has run out of patience. */
-    void rush(List<KestrelClient> servers, Duration patience) {
+    void rush(List<KestrelClient> servers, Duration timeout) {
         long openingNanos = System.nanoTime();
         tally.open(openingNanos);
         for (int i = 0; i < servers.size(); i++) {
-            AsyncClient server = servers.get(i).async().withTimeout(patience);
-            admit(server, i, servers.size(), openingNanos, openingNanos + patience.toNanos());
+            AsyncClient server = servers.get(i).async().withTimeout(timeout);
+            admit(server, i, servers.size(), openingNanos, openingNanos + timeout.toNanos());
         }
         tally.awaitEveryone();
     }
@@ -90,9 +97,9 @@ final class Crowd {
         server.executor().execute(() -> {
             Order order = orders.get(buyer);
             long acknowledgedBefore = ledger.highestAcknowledged();
-            var outcome = manner == Manner.NAIVE
+            var outcome = strategy == BuyingStrategy.NAIVE
                     ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
-                    : new BoxOffice(server, rules, manner.checks).sell(order);
+                    : new BoxOffice(server, rules, strategy.checks).sell(order);
             outcome.whenComplete((answer, failure) -> {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
                 else visits[buyer] = new Visit(answer, System.nanoTime() - openingNanos, acknowledgedBefore);

@@ -2,7 +2,7 @@ package io.kestrel.lab.bench.storm;
 
 import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.Cohort;
-import io.kestrel.lab.bench.load.Till;
+import io.kestrel.lab.bench.load.MeteredClient;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.model.Position;
 import io.kestrel.tickets.Booking;
@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Buyers of a crowd who give their use of the code back, earliest first, as when their cards are declined. */
-final class Returns implements Till.Receipt {
+final class Returns implements MeteredClient.Receipt {
     static final Duration LENGTH = Duration.ofSeconds(6);
 
     private final Queue<Booking> sales = new ConcurrentLinkedQueue<>();

@@ -30,34 +30,35 @@ import java.util.function.Supplier;
 public final class StormScenario implements Scenario {
     private static final double BYSTANDER_RATE = 20_000;
     private static final Duration CALM = Duration.ofSeconds(5);
-    private static final Duration PATIENCE = Duration.ofSeconds(40);
+    private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
-    private final Manner manner;
+    private final BuyingStrategy strategy;
     private final int returnsPerSecond;
 
     /** @param returnsPerSecond uses of the code that come back, from the opening on; it is scaled */
-    public StormScenario(Manner manner, int returnsPerSecond) {
-        this.manner = manner;
+    public StormScenario(BuyingStrategy strategy, int returnsPerSecond) {
+        this.strategy = strategy;
         this.returnsPerSecond = returnsPerSecond;
     }
 
     @Override
     public String name() {
-        return manner.isPlain() ? "storm-plain" : "storm";
+        return strategy.isPlain() ? "storm-plain" : "storm";
     }
 
     @Override
     public void run(Run run) {
         BenchOptions options = run.options();
-        Duration patience = options.length().orElse(PATIENCE);
+        Duration timeout = options.length().orElse(TIMEOUT);
         OnSalePlan plan = options.plan()
                 .withRate(options.rate().orElse(BYSTANDER_RATE * options.scale()))
                 .withSubscribers(0, 0)
-                .lasting(CALM.plus(patience));
-        run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), CALM.plus(patience)), plan.dataBytes());
+                .lasting(CALM.plus(timeout));
+        run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), CALM.plus(timeout)), plan.dataBytes());
 
         try (TestBed bed = TestBed.open(run, "the storm");
-                OnSale sale = OnSale.start(bed, plan, manner == Manner.RULES ? Checks.RULES : Checks.CONDITIONS)) {
+                OnSale sale =
+                        OnSale.start(bed, plan, strategy == BuyingStrategy.RULES ? Checks.RULES : Checks.CONDITIONS)) {
             List<KestrelClient> servers = sale.servers().clients();
             var payloads = new Payloads(plan.seed() + 1, plan.dataBytes());
             var random = new SplittableRandom(plan.seed());
@@ -65,7 +66,7 @@ public final class StormScenario implements Scenario {
 
             String name = bed.idPrefix() + "storm";
             var returns = new Returns(name, returnsPerSecond * options.scale());
-            var crowd = new Crowd(name, plan.crowd(), manner, plan.promoUses(), returns, bed.ledger(), data);
+            var crowd = new Crowd(name, plan.crowd(), strategy, plan.promoUses(), returns, bed.ledger(), data);
             sale.warmUp();
             long termBefore = bed.status().term();
 
@@ -77,7 +78,7 @@ public final class StormScenario implements Scenario {
             try (var pacer = new Pacer("bench-returns", random.split())) {
                 long returnsEnd = System.nanoTime() + Returns.LENGTH.toNanos();
                 returns.start(pacer, sale.servers());
-                during = sale.measure(() -> crowd.rush(servers, patience));
+                during = sale.measure(() -> crowd.rush(servers, timeout));
                 after = sale.measure(() -> Pacer.sleepUntil(returns.any() ? returnsEnd : System.nanoTime()));
             }
             sale.stop();
@@ -105,7 +106,7 @@ public final class StormScenario implements Scenario {
         report.figure("committedPerSecond", committedPerSecond)
                 .figure("coresPer100k", Figures.coresPer100k(during.cores(), committedPerSecond))
                 .figure("allAnsweredSeconds", tally.allAnsweredSeconds())
-                .figure("checks", Figures.name(manner.checks))
+                .figure("checks", Figures.name(strategy.checks))
                 .figure("sold", tally.sold())
                 .figure("attemptsPerSale", tally.attemptsPerSale())
                 .figure("conflicts", tally.conflicts())
@@ -120,12 +121,12 @@ public final class StormScenario implements Scenario {
                         Numbers.format(slowdown),
                         Numbers.format(tally.allAnsweredSeconds())));
 
-        if (manner == Manner.NAIVE) {
+        if (strategy == BuyingStrategy.NAIVE) {
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses() / 2.0))
                     .target(Target.atLeast(
                             "share of pairs served in the order of arrival", tally.servedInOrder(), 0.8));
         } else {
-            boolean limit = !manner.isPlain();
+            boolean limit = !strategy.isPlain();
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses()))
                     .target(Target.atMost(
                             "seconds until all were answered", tally.allAnsweredSeconds(), limit ? 0.25 : 5))

@@ -36,7 +36,7 @@ import java.util.Map;
  */
 public final class ViewsScenario implements Scenario {
     private static final Duration LENGTH = Duration.ofSeconds(30);
-    private static final Duration PATIENCE = Duration.ofMinutes(10);
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final double LEAST_SHARE = 0.7;
 
     @Override
@@ -54,7 +54,7 @@ public final class ViewsScenario implements Scenario {
         run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
         try (PostgresServer postgres = PostgresServer.start("shared_buffers = 1GB", "max_wal_size = 4GB");
                 TestBed bed = TestBed.open(run, "the on-sale");
-                KestrelClient client = bed.newClient(PATIENCE)) {
+                KestrelClient client = bed.newClient(TIMEOUT)) {
             String fed = postgres.newDatabase();
             List<String> violations = new ArrayList<>(feed(run, bed, client, plan, length, fed));
 
@@ -148,7 +148,7 @@ public final class ViewsScenario implements Scenario {
 
     private static void awaitHead(ViewLagProbe probe, KestrelClient client) {
         long head = ViewLagProbe.head(client);
-        if (!Pacer.await(() -> probe.position() >= head, PATIENCE))
+        if (!Pacer.await(() -> probe.position() >= head, TIMEOUT))
             throw new ClusterException("The view stands at position " + probe.position() + " of " + head + ".");
     }
 

@@ -39,9 +39,9 @@ class LogAuditTest {
 
     @Test
     void aTrueLogPasses() {
-        deliver(ledger.witness(null), last.events);
-        deliver(ledger.witness("show:ballet"), last.events.subList(2, 3));
-        deliver(ledger.witness("show:empty"), List.of());
+        deliver(ledger.subscriberDigest(null), last.events);
+        deliver(ledger.subscriberDigest("show:ballet"), last.events.subList(2, 3));
+        deliver(ledger.subscriberDigest("show:empty"), List.of());
 
         assertThat(audit()).isEmpty();
     }
@@ -187,16 +187,16 @@ class LogAuditTest {
 
     @Test
     void aSubscriberMissesAnEvent() {
-        deliver(ledger.witness("show:opera"), last.events.subList(0, 2));
+        deliver(ledger.subscriberDigest("show:opera"), last.events.subList(0, 2));
 
         assertFound("saw 2 events, but the log has 5");
     }
 
     @Test
     void aSubscriberGetsAnEventAgain() {
-        Witness witness = ledger.witness(null);
-        deliver(witness, last.events);
-        deliver(witness, last.events.subList(5, 6));
+        SubscriberDigest subscriberDigest = ledger.subscriberDigest(null);
+        deliver(subscriberDigest, last.events);
+        deliver(subscriberDigest, last.events.subList(5, 6));
 
         assertFound("was given position");
     }
@@ -204,14 +204,14 @@ class LogAuditTest {
     @Test
     void aSubscriberSeesAnEventThatWasNeverCommitted() {
         var uncommitted = new StoredEvent(Position.of(START + 3), 0, Event.of("Ghost", "show:ballet"));
-        deliver(ledger.witness("show:ballet"), List.of(uncommitted));
+        deliver(ledger.subscriberDigest("show:ballet"), List.of(uncommitted));
 
         assertFound("saw other events than the log has");
     }
 
     @Test
     void aSubscriberIsStuck() {
-        ledger.witness(null).saw(new Delivery(last.events.subList(0, 2), Position.of(START + 2)));
+        ledger.subscriberDigest(null).saw(new Delivery(last.events.subList(0, 2), Position.of(START + 2)));
 
         assertFound("but the log ends at");
     }
@@ -307,8 +307,8 @@ class LogAuditTest {
         }
     }
 
-    private void deliver(Witness witness, List<StoredEvent> events) {
-        witness.saw(new Delivery(events, Position.of(last.head())));
+    private void deliver(SubscriberDigest subscriberDigest, List<StoredEvent> events) {
+        subscriberDigest.saw(new Delivery(events, Position.of(last.head())));
     }
 
     private static AppendResult.Committed committed(long first, int events) {

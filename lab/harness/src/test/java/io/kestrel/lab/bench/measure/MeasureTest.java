@@ -63,13 +63,13 @@ class MeasureTest {
     void theAgendaGivesEachTaskOnceAndAsSoonAsItIsDue() {
         var random = new SplittableRandom(1);
         long now = Long.MAX_VALUE - 5_000 * MILLI;
-        var agenda = new Agenda(now);
-        List<Agenda.Entry> waiting = new ArrayList<>();
+        var timers = new TimerWheel(now);
+        List<TimerWheel.Entry> waiting = new ArrayList<>();
         for (int step = 0; step < 20_000; step++) {
-            waiting.add(new Agenda.Entry(now + random.nextLong(-10 * MILLI, 5_000 * MILLI), _ -> {}));
-            agenda.add(waiting.getLast());
+            waiting.add(new TimerWheel.Entry(now + random.nextLong(-10 * MILLI, 5_000 * MILLI), _ -> {}));
+            timers.add(waiting.getLast());
             now += random.nextInt(1_000) == 0 ? 3_000 * MILLI : random.nextLong(MILLI);
-            for (var due = agenda.takeDue(now); due != null; due = agenda.takeDue(now)) {
+            for (var due = timers.takeDue(now); due != null; due = timers.takeDue(now)) {
                 assertThat(due.dueNanos - now).isNotPositive();
                 assertThat(waiting.remove(due)).isTrue();
             }

@@ -11,7 +11,7 @@ import java.util.OptionalLong;
  * @param calm how long the on-sale is measured before the voter returns
  * @param expected how long catching up takes at half the wanted speed, which stock and disk allow for
  */
-public record Absence(long missedEvents, int dataBytes, Duration calm, Duration expected, OnSalePlan plan) {
+public record CatchUpPlan(long missedEvents, int dataBytes, Duration calm, Duration expected, OnSalePlan plan) {
     static final double WANTED_EVENTS_PER_SECOND = 1_000_000;
 
     private static final long FULL_BEHIND = 20_000_000;
@@ -19,15 +19,15 @@ public record Absence(long missedEvents, int dataBytes, Duration calm, Duration 
     private static final Duration CALM = Duration.ofSeconds(15);
 
     /** Beyond the usual 20 million, the missed events are small ones. */
-    public static Absence of(BenchOptions options, OptionalLong behind) {
+    public static CatchUpPlan of(BenchOptions options, OptionalLong behind) {
         long missed = behind.orElse((long) Math.ceil(FULL_BEHIND * options.scale()));
         int dataBytes = missed > FULL_BEHIND ? SMALL_DATA_BYTES : OnSalePlan.FULL_DATA_BYTES;
         Duration calm = options.length().orElse(CALM);
         Duration expected = Duration.ofSeconds((long) (2 * missed / WANTED_EVENTS_PER_SECOND));
-        return new Absence(missed, dataBytes, calm, expected, options.plan().lasting(calm.plus(expected)));
+        return new CatchUpPlan(missed, dataBytes, calm, expected, options.plan().lasting(calm.plus(expected)));
     }
 
-    Duration patience() {
+    Duration timeout() {
         return expected.multipliedBy(10).plusMinutes(2);
     }
 }

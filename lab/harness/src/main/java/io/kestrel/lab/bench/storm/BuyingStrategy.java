@@ -3,7 +3,7 @@ package io.kestrel.lab.bench.storm;
 import io.kestrel.tickets.Checks;
 
 /** How a crowd goes about buying. */
-public enum Manner {
+public enum BuyingStrategy {
     /** With a bare append, which the store's rules judge. */
     RULES(Checks.RULES),
     /** Through {@code decide}, with the code as a limit. */
@@ -15,7 +15,7 @@ public enum Manner {
 
     final Checks checks;
 
-    Manner(Checks checks) {
+    BuyingStrategy(Checks checks) {
         this.checks = checks;
     }
 

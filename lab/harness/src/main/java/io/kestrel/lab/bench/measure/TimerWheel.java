@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Tasks by the time they are due, on a wheel. A heap would do, but an on-sale keeps a second's holds here, and a heap
  * that large misses the cache at every level. Tasks that are due within one slot come in any order.
  */
-final class Agenda {
+final class TimerWheel {
     private static final int SLOT_NANOS_BITS = 18;
     private static final int SLOTS = 8192;
 
@@ -38,7 +38,7 @@ final class Agenda {
     /** Nothing is left that was due in an earlier slot. It counts on, round after round of the wheel. */
     private long cursor;
 
-    Agenda(long nowNanos) {
+    TimerWheel(long nowNanos) {
         originNanos = nowNanos;
     }
 

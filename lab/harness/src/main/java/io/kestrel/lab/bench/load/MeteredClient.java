@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One application server's calls. Each is timed by the meter, and its answer entered in the ledger. */
-public final class Till {
+public final class MeteredClient {
     /** Told the answer to a call, on the thread that learns it. */
     public interface Receipt {
         Receipt IGNORED = new Receipt() {};
@@ -40,7 +40,7 @@ public final class Till {
     private final Meter meter;
     private final Ledger ledger;
 
-    Till(BoxOffice office, Rules rules, Meter meter, Ledger ledger) {
+    MeteredClient(BoxOffice office, Rules rules, Meter meter, Ledger ledger) {
         this.office = office;
         this.rules = rules;
         this.meter = meter;

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps reading from a node that is catching up. It may refuse, but whatever it answers must be right. */
-final class Doubter implements AutoCloseable {
+final class CatchUpReader implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PACE = Duration.ofMillis(20);
 
@@ -32,10 +32,11 @@ final class Doubter implements AutoCloseable {
     private volatile long headAtStart;
     private final LongAdder answered = new LongAdder();
     private final LongAdder refused = new LongAdder();
-    private final Thread thread = Thread.ofPlatform().name("bench-doubter").unstarted(this::keepAsking);
+    private final Thread thread =
+            Thread.ofPlatform().name("bench-catch-up-reader").unstarted(this::keepAsking);
     private volatile boolean closed;
 
-    Doubter(TestBed bed, String address) {
+    CatchUpReader(TestBed bed, String address) {
         ledger = bed.ledger();
         Selection views = Selection.count(Query.tagged("channel:web"))
                 .before(Position.of(ledger.start().value() + 1));

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Puts a proxy before each node's peer port and client port, so that a node can be cut off without root. */
-final class Switchboard implements AutoCloseable {
+final class NodeProxies implements AutoCloseable {
     private final FaultyNetwork network = new FaultyNetwork();
     private final Map<String, String> clientAddresses = new HashMap<>();
     private final List<Integer> ports = new ArrayList<>();

@@ -9,7 +9,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A digest of all that one subscriber was given. Thread-safe. */
-public final class Witness {
+public final class SubscriberDigest {
     /** A set of events with their positions, in sixteen bytes. */
     static final class Digest {
         long count;
@@ -21,7 +21,7 @@ public final class Witness {
         }
     }
 
-    /** A witness as it travels between processes. */
+    /** A digest as it travels between processes. */
     public record Summary(
             @Nullable String tag,
             long count,
@@ -34,7 +34,7 @@ public final class Witness {
     private long through;
     private @Nullable String fault;
 
-    Witness(@Nullable String tag, long after) {
+    SubscriberDigest(@Nullable String tag, long after) {
         this.tag = tag;
         through = after;
     }

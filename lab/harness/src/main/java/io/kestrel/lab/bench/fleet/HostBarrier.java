@@ -18,13 +18,13 @@ import java.util.List;
  * Where the machines wait for each other. Each sends the first a line of findings, and gets an empty line back once all
  * have. Nothing else ever travels, and a machine that loses the others stops.
  */
-final class Meeting implements AutoCloseable {
+final class HostBarrier implements AutoCloseable {
     static final ObjectMapper JSON = new ObjectMapper();
-    private static final Duration PATIENCE = Duration.ofMinutes(10);
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     private record Line(Socket socket, BufferedReader in) {
         static Line over(Socket socket) throws IOException {
-            socket.setSoTimeout((int) PATIENCE.toMillis());
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
             return new Line(
                     socket, new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8)));
         }
@@ -43,7 +43,7 @@ final class Meeting implements AutoCloseable {
     private final boolean chairs;
     private final List<Line> lines = new ArrayList<>();
 
-    Meeting(FleetPlan plan, int host) {
+    HostBarrier(FleetPlan plan, int host) {
         chairs = host == 0;
         try {
             if (!chairs) lines.add(Line.over(connect(plan)));
@@ -82,13 +82,13 @@ final class Meeting implements AutoCloseable {
 
     private void welcome(FleetPlan plan) throws IOException {
         try (var listener = new ServerSocket(plan.basePort(), 256)) {
-            listener.setSoTimeout((int) PATIENCE.toMillis());
+            listener.setSoTimeout((int) TIMEOUT.toMillis());
             while (lines.size() < plan.hosts().size() - 1) lines.add(Line.over(listener.accept()));
         }
     }
 
     private static Socket connect(FleetPlan plan) throws IOException {
-        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (true) {
             try {
                 return new Socket(plan.hosts().getFirst(), plan.basePort());

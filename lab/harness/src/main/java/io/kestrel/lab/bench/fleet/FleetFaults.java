@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** One machine's share of the faults: of a tenth of all nodes, half are killed and half cut off. Inner nodes go first. */
-final class Havoc {
+final class FleetFaults {
     private static final Duration CALM = Duration.ofSeconds(2);
     private static final Duration TROUBLE = Duration.ofSeconds(8);
     private static final Duration RECOVERY = Duration.ofSeconds(8);
@@ -39,17 +39,19 @@ final class Havoc {
      * @param earlier how many victims the machines before this one have, so that the two faults take turns across all
      * @param voters those on this machine that are to be killed too
      */
-    Havoc(List<FleetNode> replicas, int earlier, int victims, List<FleetNode> voters, RandomGenerator random) {
+    FleetFaults(List<FleetNode> replicas, int earlier, int victims, List<FleetNode> voters, RandomGenerator random) {
         List<FleetNode> others = new ArrayList<>(replicas);
         Collections.shuffle(others, random);
-        List<FleetNode> chosen = new ArrayList<>(
-                others.stream().filter(Havoc::isInner).limit((victims + 1) / 2).toList());
+        List<FleetNode> chosen = new ArrayList<>(others.stream()
+                .filter(FleetFaults::isInner)
+                .limit((victims + 1) / 2)
+                .toList());
         others.removeAll(chosen);
         chosen.addAll(others.subList(0, victims - chosen.size()));
         for (int i = 0; i < chosen.size(); i++) ((earlier + i) % 2 == 0 ? cutOff : killed).add(chosen.get(i));
         killed.addAll(voters);
         inner = (int) Stream.concat(killed.stream(), cutOff.stream())
-                .filter(Havoc::isInner)
+                .filter(FleetFaults::isInner)
                 .count();
     }
 
