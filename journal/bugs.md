@@ -12,7 +12,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A record header with a good checksum and an absurd length made a read allocate 2 GB. Lengths are checked against the file. `DecoderFuzzTest`
 - When a Conflict's missed events were cut short, they had holes: each clause was limited by itself and the results merged, so a client that read on from the last one skipped events. The list now ends where the first clause was cut. `CommitPathTest.missedEventsThatAreCutShortHaveNoHoles`
 - After a power loss, hundreds of offsets files were reported as damaged and rebuilt, because they were never synced. The log's own thread now syncs them. `SickDiskTest.aPowerLossLeavesNoOldSidecarToRebuild`
-- HTTP appends were answered up to 5 s past their deadline on a small node that had just rejoined, because they queued for a virtual thread behind long reads. They now stay on the event loop. `HttpAppendTest.appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread`
+- HTTP appends were answered up to 5 s past their deadline on a small node that had just rejoined, because they queued for a virtual thread behind long reads. They now stay on the event loop. `HttpOverloadTest.appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread`
 - A sync that failed on the log's own thread was only logged, and the node went on. It now stops the node. `SickDiskTest.aSyncThatFailsInTheBackgroundIsFatalToo`
 - Removing a living voter just after another had died was accepted, and stopped the cluster: the leader still counted the dead one from its last pulse. It now asks the remaining voters afresh. `MembershipTest.aDeadVoterIsReplaced` in `consensus`
 - A disk from a one-voter cluster of the same name, started while the real voters were away, elected itself and kept serving after they returned, because only unconfirmed nodes compared histories. All do now. `FoundingTest.aDiskFromAnotherClusterNodeOrHistoryIsRefused`
@@ -23,7 +23,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A flipped bit in an index table was never found, by the scrubber or by `verify`: it lay in a partition of the Bloom filter, which RocksDB's own verification leaves out. Tables are now opened in a way that reads those too. `DamageTest.aFlipInAnyByteOfATableIsFoundItsFilterToo` in `index`
 - A restarted node could not listen, because an outgoing connection had been given its port. The harness assumed that such ports begin at 32768, and on that machine they began at 16384; the default port, 50051, is open to the same. The harness now asks the kernel, and connections from peers and the Java client no longer keep a listener out. `FreePortsTest`, `PeerNetworkTest.aNodeCanListenOnAPortThatAnotherNodesOutgoingConnectionWasGiven`
 - A new voter whose disk filled up during its first start exited with a stack trace, and stayed down when room returned. A start now waits for room, as a running node does. `FullDiskAtStartTest`
-- With the cores oversubscribed, HTTP appends were answered 3 to 5 s past their deadline, mostly by a node that had just started. A deadline begins when the request is read, and HTTP shared its event loops with the backlog of the gRPC streams and took 16 new connections a turn. It now has loops of its own. `HttpAppendTest.appendsAreAnsweredWhileGrpcStreamsKeepEveryLoopOfTheirsBusy`
+- With the cores oversubscribed, HTTP appends were answered 3 to 5 s past their deadline, mostly by a node that had just started. A deadline begins when the request is read, and HTTP shared its event loops with the backlog of the gRPC streams and took 16 new connections a turn. It now has loops of its own. `HttpOverloadTest.appendsAreAnsweredWhileGrpcStreamsKeepEveryLoopOfTheirsBusy`
 - After a freeze of 3 s, a node kept no deadline for 12 s more. The sweeper rests four times as long as its last sweep took, and the freeze fell inside one. The rest is now 200 ms at most. `DeadlinesTest`
 - Small nodes grew to 880 MiB in `bench fleet`. Direct reads of old segments went into a heap buffer, for which Java 25 borrows a native one and drops it unfreed if it is unaligned. `ReadAhead` now brings its own. No unit test: the bench holds every process against 200 MiB.
 - A leader with a 72 MiB heap ran out of it in `bench fleet`, in the stage in which a follower is killed and returns. Messages to a follower now shrink with the heap. `BenchCommandTest.aFleetHealsToOneHashAfterItsFaults` runs that stage, but at a rate too low to show it; the full bench does.
@@ -35,22 +35,22 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A read replica would start on a folder that a restore had written to, and could then never mend its log. `ReplicaFileTest`.
 - A leader with slow links gave way only once, so if it was elected again it stayed for good; and where every link was slow, or every machine busy, each node caused one needless election. Followers now say whether a majority answers them promptly, and a slow leader gives way whenever one does. Found in review. `FailoverTest.aSlowLeaderThatIsElectedAgainGivesWayAgain`, `whereEveryLinkIsSlowTheLeaderStays`
 - With the cores full, the Java client answered seconds after a deadline, because its one thread kept the deadlines behind all its other work. A timer elsewhere now answers Unknown 250 ms after the deadline. `AppendTest.deadlinesAreKeptWhileTheClientsOwnThreadIsHeldUp`
-- With the cores full, HTTP requests lay unread for up to 7 s in the sockets of a node that had just started, and then got their whole timeout. The deadline now runs from the kernel's time of arrival, an overdue request is refused unparsed, and HTTP has up to four times as many threads. `HttpAppendTest.anAppendWhoseDeadlinePassedWhileItLayUnreadIsRefused`
+- With the cores full, HTTP requests lay unread for up to 7 s in the sockets of a node that had just started, and then got their whole timeout. The deadline now runs from the kernel's time of arrival, an overdue request is refused unparsed, and HTTP has up to four times as many threads. `HttpOverloadTest.anAppendWhoseDeadlinePassedWhileItLayUnreadIsRefused`
 - An old segment swapped for another log's was served until the scrubber reached it. Every read is now held against a checksum that is tied to the hash chain. `SwappedSegmentTest`, `HealingTest.segmentsOverwrittenUnderARunningNodeAreNeverServed`
 - A break in the chain that was seen as the log opened outlived the setting aside of what caused it, so the node never became ready again. `HealingTest.aLastSegmentFromAnotherHistoryIsNeverServed`
 - A single voter cut off its last acknowledged write as unfinished, if that was damaged as the power failed. `DamageTest.aSoleVoterStopsAndSaysSoWhenItsLastWriteIsDamagedAsThePowerFails`
 - A node that returned under load opened its HTTP port with none of that code loaded, and every waiting client arrived at once. It now rehearses a request 300 times first. No test can hold it to a time; the rehearsal checks its own answers at each start.
 - With zeros from the start of a record to the end of a page of its manifest, RocksDB opened without a word, lacked the postings of the flushes in between, and wrote a sound manifest that hid this from the scrubber. The manifest is now checked before it is opened. `PowerLossTest.zerosInPlaceOfOneFlushInTheManifestAreNotSkipped`
-- A node whose HTTP loops had fallen behind served every request that still had a moment left, so the queue stood at the longest timeout and callers with short ones were seconds late. A standing queue is now shed. `HttpAppendTest.aQueueThatStandsInTheSocketsIsShedAndWhatIsShedIsNotApplied`
+- A node whose HTTP loops had fallen behind served every request that still had a moment left, so the queue stood at the longest timeout and callers with short ones were seconds late. A standing queue is now shed. `HttpOverloadTest.aQueueThatStandsInTheSocketsIsShedAndWhatIsShedIsNotApplied`
 - A flush that failed at its very last read of the files, as it does when the process is out of file descriptors, added its postings to the stubs again when it was retried. Counts were then too high, which can mean a false conflict. That read now comes first. Found by review. `StubsTest.aFlushThatFailsAtItsLastReadIsCountedOnce`
 - A subscription reported no progress while it searched a long history for a costly query. After 10 s of that the client took the node for dead and began the same search on another, for ever. The search now stops to report how far it has come. Found by review. `ExpensiveQueryTest.aSubscriptionReportsItsProgressDuringALongSearch`
 - The client took a refusal in a stream's trailers as the answer to every open append even if the message before it had been cut short, so a Committed could have become Refused. No node does that, but a proxy could. Found by review. `FramingFuzzTest.aRefusalThatFollowsHalfAMessageExplainsNothing`
 - A stream whose trailers held a malformed explanation was never told that it had ended, and its calls waited for their timeouts. `FramingFuzzTest.wellFormedFramesInAnyOrderEndEveryCall`
-- A decision that the client refused at once, in an overload or when closed, came back with an empty key. A caller that was settling an Unknown with the key of each outcome lost it. Found by review. `DecideTest.aDecisionThatIsNeverBegunKeepsItsKey`
+- A decision that the client refused at once, in an overload or when closed, came back with an empty key. A caller that was settling an Unknown with the key of each outcome lost it. Found by review. `DecideKeysTest.aDecisionThatIsNeverBegunKeepsItsKey`
 - A check of the last segment, which reads past the page cache, could fail if the segment grew meanwhile: with a false report of a bad disk, or, while the segment was shorter than one read, with an exception that stops the node. It now reads only as far as the file reached at first. Found by review. `ReadAheadTest`
 - Each flush left a file of time-ordered keys that compaction hardly ever took, so a quiet node would have gathered a million small files a year. Found by listing an index of 100M events. Small flushes now write one file. `FileCountTest`
 - A node whose gRPC loops were busy accepted about five connections a second, and clients that heard nothing connected again faster than that, so many never reached the leader while the load lasted. `ExchangeTest.newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy`
-- After a start or a freeze, HTTP connections waited seconds to be accepted, because the listener shared a loop with busy connections. It has a thread of its own. `HttpAppendTest.connectionsAreAcceptedWhileAllLoopsButOneAreBusy`
+- After a start or a freeze, HTTP connections waited seconds to be accepted, because the listener shared a loop with busy connections. It has a thread of its own. `HttpOverloadTest.connectionsAreAcceptedWhileAllLoopsButOneAreBusy`
 - With a long election timeout, a voter that missed a pulse while it was starting waited a twelfth of that timeout to be confirmed. Pulses now come at least every 50 ms, as they always did by default. `FailoverTest.aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer`
 - One flipped bit in the kind of a record in RocksDB's manifest made it loop for ever while opening, so the node never became ready, and a restart did not help. No bad record reaches RocksDB now, unless it is blank and in the last page. Seed 352814435. `ManifestTest`
 - A node that had to make its index anew while its disk was full stopped with exit code 70, where it should have waited. Found by reading the indexer. `IndexOnAFullDiskTest`
@@ -96,23 +96,23 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Status advised `vouch` beside a wiped voter, where it could not help. `RejoinTest.aForgetfulNodeAndAStaleOneElectNobody`
 - Two builds with different messages both declared protocol 1, and a rolling upgrade between them stopped commits. `VersionsTest`, `RollingUpgradeTest`
 - A mangled message gave a voter a floor that no log reaches, and it never voted again. Found before release. `MessageFuzzTest`
-- `decide` said Declined for a keyed order whose earlier attempt then committed. A "no" now abandons the key. `DecideTest.aNoStopsAnEarlierAttemptThatIsStillOnItsWay`
-- `decide` answered a key that had committed other events with Accepted. `DecideTest.aKeyThatCommittedOtherEventsIsNoSuccessWhetherTheDecisionSaysYesOrNo`
+- `decide` said Declined for a keyed order whose earlier attempt then committed. A "no" now abandons the key. `DecideKeysTest.aNoStopsAnEarlierAttemptThatIsStillOnItsWay`
+- `decide` answered a key that had committed other events with Accepted. `DecideKeysTest.aKeyThatCommittedOtherEventsIsNoSuccessWhetherTheDecisionSaysYesOrNo`
 - A refund and a sale in one decision were Declined at the limit. `DecideTest.aSwapAtTheLimitPasses`
 - The box office refunded a hold that was never paid. `TicketsOnAClusterTest.eachStepOfAnOrderFollowsOnlyTheStepBeforeIt`
 - A barrier that failed while a new member caught up blocked changes of membership for the term. `MembershipScenariosTest.aBarrierThatFailsWhileRaftWaitsForTheNewcomerBlocksNothing`
 - No test needed a follower to confirm the head before it answered Conflict. `LimitsAndRulesTest.aFollowerConfirmsTheHeadBeforeItAnswersConflict`
 - Lists of rules were encoded without asking for room, so a reader who took none of them made a small node exit for want of memory. `Http2Test.listsOfRulesThatAreNeverReadStayWithinTheAccount`
 - A gRPC message's whole array was allocated on its five-byte prefix. Announcing 15 MB and resetting the stream, over and over, held up other clients for 2 s. `Http2Test.aMessageThatIsOnlyAnnouncedAllocatesLittle`
-- Requests for the status skipped the event loop's fair queue, so pipelined ones held up a small node's appends for 7 s. `HttpAppendTest.pipelinedRequestsForTheStatusTakeTurnsWithOtherConnections`
+- Requests for the status skipped the event loop's fair queue, so pipelined ones held up a small node's appends for 7 s. `HttpOverloadTest.pipelinedRequestsForTheStatusTakeTurnsWithOtherConnections`
 - The bound on a limit's names times events ignored the events' tags, so appends of 59 KB held up a small node's other clients for 2 s. `LimitsTest.anEventWithManyTagsCountsAsSeveralAgainstTheNamesOfALimit`
 - Three appends of 0.8 MB, with 128,000 short tags each, made a leader with 64 MiB of heap exit for want of memory. `OversizedAppendTest.aShortAppendWithMoreTagsThanItsLeaderCanIndexIsRefused`
-- `decide` said Declined for a keyed order that then committed: its first attempt was a later member of a delayed group, whose condition the "no" did not break. A "no" now closes the key. `DecideTest.aNoStopsAnEarlierAttemptThatIsStillOnItsWay`
-- `decide` reported a key that had committed other events as Accepted. It now makes the decision again on the facts of that moment, and compares. `DecideTest.aKeyThatCommittedOtherEventsIsNoSuccessWhetherTheDecisionSaysYesOrNo`
+- `decide` said Declined for a keyed order that then committed: its first attempt was a later member of a delayed group, whose condition the "no" did not break. A "no" now closes the key. `DecideKeysTest.aNoStopsAnEarlierAttemptThatIsStillOnItsWay`
+- `decide` reported a key that had committed other events as Accepted. It now makes the decision again on the facts of that moment, and compares. `DecideKeysTest.aKeyThatCommittedOtherEventsIsNoSuccessWhetherTheDecisionSaysYesOrNo`
 - A refund and a sale in one append were Declined at the limit, because the client's own sum left out the refund. The store does the sum now. `TicketsOnAClusterTest.aFanAtTheLimitCanSwapATicket`
 - The ticket example refunded a hold that was never paid for, and would pay for or release a sale. Each step's condition now also covers the step before. `TicketsOnAClusterTest.eachStepOfAnOrderFollowsOnlyTheStepBeforeIt`
 - Of eight workers on one counter, five hardly ever won: a winner kept its old place in line. And a final Conflict was held for seconds when two tags had one `String.hashCode`. `TurnsTest`
-- Decisions that merely read the same flag were put in one group, so all waited for a hot one. `DecideTest.aDecisionDoesNotWaitForAHotOneWithWhichItOnlySharesAFactThatNeitherChanges`
+- Decisions that merely read the same flag were put in one group, so all waited for a hot one. `DecideGroupsTest.aDecisionDoesNotWaitForAHotOneWithWhichItOnlySharesAFactThatNeitherChanges`
 - One Declined limit with 16,000 tags held the serial step for 2 s, and the leader gave way: finding the tag to name compared every pair. `LimitTest`
 - Under prefix rules a few appends with many tags ran a 256 MiB node out of memory: their balances were not charged, and the window made postings for each tag. `LimitsAndRulesTest.anAppendPaysForTheBalancesThatRulesGiveIt`, `SliceTest`
 - A balance over a type beyond the first 1,023 walked the tag's whole history at every append, 62 ms for two million events. `UncodedBalanceTest`
@@ -131,15 +131,15 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A node whose seal had expired said for ever that an election was due. `SealTest.aSealExpiresWhenItsNodeRunsOnAnotherMachine`
 - Status advised `vouch --all` beside a disk that its seal proved old, for which vouching is refused. `RejoinTest.aForgetfulNodeAndAStaleOneElectNobody`
 - Once the filter of all tags had given up, a tag that was never seen went to the files for every question. `LongLogTest`
-- `Outcome.Failed` showed the client's own key with a Declined that the store need not have recorded, so that key could still commit. `DecideTest.aKeyOfItsOwnIsNotShownWithADeclinedThatTheStoreNeedNotRecord`
+- `Outcome.Failed` showed the client's own key with a Declined that the store need not have recorded, so that key could still commit. `DecideKeysTest.aKeyOfItsOwnIsNotShownWithADeclinedThatTheStoreNeedNotRecord`
 - `bench catchup` had every limit refused until the absent voter returned: its prepared folders were of the first entry format. No test.
 - With a small window, 400 resolved appends queued for it, went stale and were resolved again, and no other client could overtake them. `CommitPathTest.behindAFullWindowAModestClientOvertakesAnothersBacklog`
 - Hundreds of HTTP connections, each too modest to be shed, kept the pool's queue standing at the deadline. `FairPoolTest.workThatHasWaitedMostOfItsTimeIsRefusedWhileMoreArrives`, `LoadShedderTest.onlyInAnOverloadIsAnEighthOfItsTimeTooLongForModestWork`
 - They also left a gRPC connection one append a second, so nothing committed through a follower. `FairPoolTest.aConnectionWithABacklogGetsMoreThanOneWithASingleRequest`
 - A leader that was elected again while it refused its old queue refused new appends too. Found by reading, after `LargeAppendsAcrossTermsTest` failed once; no test forces it.
 - A hot tag stopped taking conditional appends until the leader changed. A retry from an earlier line of turns had the number of the new line's round, so the count of those with the turn fell below 0, and the round never ended. Found by the independent check (seed 533912982). `TurnsLivenessTest`
-- A voter that copied segments took their memberships, barriers and terms on the source's word, and wrote its checkpoint from them. `CopiedFilesTest.aMembershipThatOnlyTheSourceHasIsNotCopied`, `SegmentOutlineTest`
-- With `log/` linked to another disk, copied segments arrived on the data folder's disk, from where they cannot be renamed. Found by reading. `CopiedFilesTest.aLogThatIsLinkedToAnotherPlaceIsCopiedThere`
+- A voter that copied segments took their memberships, barriers and terms on the source's word, and wrote its checkpoint from them. `CopiedSegmentsTest.aMembershipThatOnlyTheSourceHasIsNotCopied`, `SegmentOutlineTest`
+- With `log/` linked to another disk, copied segments arrived on the data folder's disk, from where they cannot be renamed. Found by reading. `CopiedSegmentsTest.aLogThatIsLinkedToAnotherPlaceIsCopiedThere`
 - `bench catchup --connect` ended at once, because it asked the absent voter, which had no HTTP address yet, for its metrics. No test.
 - Voters with 4 cores that were restarted under load committed a tenth of their rate for minutes. The resolve pool's two threads made every refusal themselves, while the compiler filled the machine. See [cold-restart](cold-restart.md). `FairPoolTest.theExcessOfAnOverloadIsRefusedWithoutAThreadOfThePool`
 - The ahead-of-time cache held machine code for the processor that made it, so a container image could have crashed on another. Found by reading, not by a run. `ReleaseTest`
@@ -147,7 +147,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - On two cores the planted "acknowledgement before sync" was not reported as lost data: the store saw the loss by its voters' floors, and stopped. The test was at fault. `PlantedBugTest`
 - `read --export --after` left out the rest of a batch that it began within, if that batch was on the disk: the log's cursor stepped over the batch that held the position. Found by counting an export's lines. `ImportTest.eventsWithNoKeyAreServedAndCheckedLikeAnyOthers`
 - On starved cores there was a new term every second or two, which aborted every change of members. A leader that had given way was elected again, and its penalty made it give way again, to a voter that lagged too much to take over. Found by the independent check. See [consensus-core](consensus-core.md#giving-way-in-vain). `FitnessScenariosTest.aLeaderThatGaveWayInVainStaysWhileItCommits` and the two after it
-- A rebuilt view went live by itself although it had parked an event, because the switch trusted a status that was half a second old. `ViewBehaviour.aVersionWithParkedEventsGoesLiveOnlyWhenTold`
+- A rebuilt view went live by itself although it had parked an event, because the switch trusted a status that was half a second old. `ViewVersionBehaviour.aVersionWithParkedEventsGoesLiveOnlyWhenTold`
 - The TypeScript client could turn Refused into Unknown: a timer that fired early left time for one more attempt, which then timed out. `write.test.ts`, "a back-off that reaches the deadline"
 - The console drew 10 s for a wait of 5 s, because one bucket of the histogram went from 2.5 s to 10 s. Found by a new user. `SampledTimerTest.aCallThatTimesOutAfterFiveSecondsIsCountedCloseToThat`
 - A subscription that began beyond the head raised the client's `lastSeen` to that position, because the node repeats it as progress, so later reads waited for events that did not exist. Found by reading. `SubscriptionTest.oneThatBeginsBeyondTheHeadFailsAndLeavesReadsAlone`
@@ -155,8 +155,8 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A `nextAsync` that was cancelled or timed out still took its delivery, whose events were then never shown. Found by reading. `SubscriptionTest.aWaitThatWasGivenUpLosesNoEvent`
 - Found by review, in read views: a version that was slow to set up was ended as frozen (`PostgresViewTest.aVersionThatIsSlowToSetUpIsNotTakenForAFrozenInstance`), and workers that waited for a frozen instance could hold the whole pool (`aSuccessorWithOneConnectionStillEndsAFrozenTransaction`).
 - A voter with smaller segments than the one that uploaded before it stored the same segment for ever, and the archive stopped growing. Found by reading. `ArchivedLogTest.aVoterWithSmallerSegmentsGoesOnFromALargePartialOne`
-- When two instances of a view started together, one could claim a partition just after its rightful owner and then let go. On a quiet log the owner never noticed, so the status named the wrong owner and the next event waited for a new claim. `ViewBehaviour.aPartitionThatWasClaimedOnAStaleAssignmentIsTakenBackEvenOnAQuietLog`
-- `retryParked` never freed a busy tag: the events that were parked while it ran stayed, and held up all later ones. Found by review. `ViewBehaviour.aRetryFreesATagWhoseEventsKeepComing`
+- When two instances of a view started together, one could claim a partition just after its rightful owner and then let go. On a quiet log the owner never noticed, so the status named the wrong owner and the next event waited for a new claim. `ViewDeliveryBehaviour.aPartitionThatWasClaimedOnAStaleAssignmentIsTakenBackEvenOnAQuietLog`
+- `retryParked` never freed a busy tag: the events that were parked while it ran stayed, and held up all later ones. Found by review. `ViewFailureBehaviour.aRetryFreesATagWhoseEventsKeepComing`
 - Found by review, in the Python client: a subscription beyond the head or to a dead address was silent, a token went out without TLS, tags in a mapping lost their values, and a decision whose event had its id as text did not know its own sale. The last four tests of `test_retries.py`
 - The tests in a browser were skipped even in CI, and `./kestrel test` gave no reason for skipping those, or the ones on PostgreSQL and S3. Found by review. `SkipsTest`
 - A cluster whose disks had all been rolled back took its archive, which was ahead, for current: it showed no lag and uploaded nothing until it had passed the archive's end. Found by review. `ArchiveTest.aClusterThatHasFallenBehindItsArchiveSaysSo`

@@ -38,7 +38,7 @@ another idea of a majority. No event would have differed at first, so no compari
 
 A majority of the other voters confirms each outline, and not just one besides the source: a file that is kept from an earlier attempt may have come from that very witness.
 So the check does not ask where a file came from, and will serve for a folder or a bucket too. `SegmentOutlineTest` forges nine segments that pass every checksum and the chain.
-In `CopiedFilesTest` the source has a forged membership, which the receiver took without a word when the check was taken out.
+In `CopiedSegmentsTest` the source has a forged membership, which the receiver took without a word when the check was taken out.
 
 ## Where segments enter a voter
 
@@ -115,14 +115,14 @@ It would not have fitted before. A copy asked for twice its size in free space, 
 
 ## Evidence
 
-`CopiedFilesTest` kills the receiver and the source half way, and damages the source, on real processes. With the check of the contents taken out, or the
+`CopiedIndexTest` and `CopiedSegmentsTest` kill the receiver and the source half way, and damage the source, on real processes. With the check of the contents taken out, or the
 leader's new search, one of its tests fails. Fault runs copy too, since their segments are small: in three rounds 16 copies of segments and 3 of an index were put in place, and no promise was broken.
 
 Once their load changed rules several times a second, fault runs copied no index at all, because a witness gave no digest across a change of the rules. It now remembers
 what the last 256 changes added. Two new faults kill, freeze or damage the source half way. In a round of three minutes on five voters (`v2`, seed 217920300, with
 `--faults copy_source_dies,copy_source_damaged,wiped_disk,kill,power_loss,flipped_bit`), three copies broke off that way, and 7 of segments and 7 of an index were put in place. No promise was broken there, or in three shorter rounds on three voters, on earlier builds.
 
-One test's workload changed after it was written. In `CopiedFilesTest`, the empty voter's case gained 30 large appends, so that no barrier confirms the node before it is killed. Its assertions are the same.
+One test's workload changed after it was written. In `CopiedIndexTest`, the empty voter's case gained 30 large appends, so that no barrier confirms the node before it is killed. Its assertions are the same.
 
 ## Missed
 

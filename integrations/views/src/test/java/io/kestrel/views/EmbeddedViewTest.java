@@ -1,8 +1,29 @@
 package io.kestrel.views;
 
-class EmbeddedViewTest extends ViewBehaviour {
-    @Override
-    TestDatabase newDatabase() {
-        return TestDatabase.embedded();
+import org.junit.jupiter.api.Nested;
+
+class EmbeddedViewTest {
+    @Nested
+    class Delivery extends ViewDeliveryBehaviour {
+        @Override
+        TestDatabase newDatabase() {
+            return TestDatabase.embedded();
+        }
+    }
+
+    @Nested
+    class Failure extends ViewFailureBehaviour {
+        @Override
+        TestDatabase newDatabase() {
+            return TestDatabase.embedded();
+        }
+    }
+
+    @Nested
+    class Version extends ViewVersionBehaviour {
+        @Override
+        TestDatabase newDatabase() {
+            return TestDatabase.embedded();
+        }
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
-import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
@@ -103,17 +102,8 @@ class CompressionTest extends RealProcessTest {
     }
 
     private ClusterOptions compressing(ClusterOptions options) {
-        return options.customise(spec -> behindAProxy(spec).plusArguments(COMPRESSING.toArray(String[]::new)));
-    }
-
-    private NodeSpec behindAProxy(NodeSpec spec) {
-        int index = spec.number() - 1;
-        try {
-            return spec.withPeerHost(FaultyNetwork.hostOf(index))
-                    .withAdvertisedPeer(network.proxy(index, FreePorts.claim(), NodeSpec.port(spec.peer())));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return options.customise(
+                spec -> PeerProxy.behindAProxy(spec, network).plusArguments(COMPRESSING.toArray(String[]::new)));
     }
 
     /** 4 KiB that compress to about half. */

@@ -3,7 +3,6 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
-import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
@@ -18,8 +17,6 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.TreeStatus;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -111,15 +108,7 @@ class LaggingParentTest extends RealProcessTest {
     }
 
     private void startBehindProxies(ClusterOptions options) {
-        start(options.customise(spec -> {
-            try {
-                return spec.withPeerHost(FaultyNetwork.hostOf(index(spec)))
-                        .withAdvertisedPeer(network.proxy(index(spec), FreePorts.claim(), NodeSpec.port(spec.peer())))
-                        .plusArguments("--fan-out", "1");
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }));
+        start(options.customise(spec -> PeerProxy.behindAProxy(spec, network).plusArguments("--fan-out", "1")));
     }
 
     private static int index(NodeSpec spec) {

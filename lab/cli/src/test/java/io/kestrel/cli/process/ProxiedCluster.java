@@ -1,7 +1,6 @@
 package io.kestrel.cli.process;
 
 import io.kestrel.cli.local.ClusterOptions;
-import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
@@ -13,7 +12,6 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,13 +74,6 @@ final class ProxiedCluster implements AutoCloseable {
     }
 
     private NodeSpec behindProxies(NodeSpec spec) {
-        int index = spec.number() - 1;
-        try {
-            return proxy.before(spec)
-                    .withPeerHost(FaultyNetwork.hostOf(index))
-                    .withAdvertisedPeer(network.proxy(index, FreePorts.claim(), NodeSpec.port(spec.peer())));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return PeerProxy.behindAProxy(proxy.before(spec), network);
     }
 }

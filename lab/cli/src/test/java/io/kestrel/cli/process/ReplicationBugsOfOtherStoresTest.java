@@ -2,9 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalNode;
-import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
@@ -19,8 +17,6 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -175,15 +171,7 @@ class ReplicationBugsOfOtherStoresTest extends RealProcessTest {
     }
 
     private void startBehindProxies(int nodes) {
-        start(options(nodes).customise(spec -> {
-            int index = spec.number() - 1;
-            try {
-                return spec.withPeerHost(FaultyNetwork.hostOf(index))
-                        .withAdvertisedPeer(network.proxy(index, FreePorts.claim(), NodeSpec.port(spec.peer())));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }));
+        start(options(nodes).customise(spec -> PeerProxy.behindAProxy(spec, network)));
     }
 
     private static int index(LocalNode node) {

@@ -3,21 +3,12 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
-import io.kestrel.cli.local.FreePorts;
-import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
-import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.encoding.Name;
-import io.kestrel.index.rocks.RocksStore;
-import io.kestrel.lab.bench.plan.OnSalePlan;
-import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.net.FaultyNetwork;
-import io.kestrel.lab.net.Link;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
@@ -33,17 +24,13 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
-import io.kestrel.model.StoredEvent;
 import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,116 +40,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Catching up by files, while the source or the receiver dies, and from a source that is damaged. */
-class CopiedFilesTest extends RealProcessTest {
-    private static final int EVENTS = 600_000;
+/** Copying segments, while the source or the receiver dies, and from a source that is damaged. */
+class CopiedSegmentsTest extends CopiedFilesFixture {
     private static final int FILLER_EVENTS = 160_000;
-    private static final Pattern INDEX_COPY =
-            Pattern.compile("Copying the index of (\\w+): (\\d+) of its (\\d+) bytes are missing");
 
     private static final Pattern LOG_COPY =
             Pattern.compile("Copying the log of (\\w+): (\\d+) of its (\\d+) bytes are missing");
 
     private final Map<Position, Event> filler = new HashMap<>();
-    private final FaultyNetwork network = closedAfterwards(new FaultyNetwork());
-
-    @Test
-    void anEmptyVoterGoesOnWithItsCopyAfterItAndThenItsSourceWereKilled() {
-        startWithAPast(options(3));
-        LocalNode receiver = cluster.followers().getFirst();
-        Buyers buyers = startBuyers();
-        FaultyNetwork.Trouble slow = emptyBehindASlowLink(receiver);
-
-        await("a part of the index", () -> bytesIn(receiver, "index.incoming") > 2 << 20);
-        receiver.restart();
-        MatchResult resumed = awaitCopy(receiver);
-        assertThat(Long.parseLong(resumed.group(2)))
-                .as("missing bytes")
-                .isBetween(1L, Long.parseLong(resumed.group(3)) - (1 << 20));
-
-        cluster.node(resumed.group(1)).restart();
-        await("the copy to break off", () -> receiver.output().contains("Stopped copying from"));
-        assertThat(receiver.isReady()).isFalse();
-        awaitLine(INDEX_COPY, receiver, 2);
-        slow.mend();
-
-        receiver.awaitReady();
-        buyers.awaitMoreSales();
-        assertThat(healing(receiver, "indexesCopied")).isEqualTo("1");
-        assertAnswersLikeTheLog(receiver, buyers);
-    }
-
-    @Test
-    void anIndexThatLacksOneSeatIsNotUsedAndAnotherVotersIs() {
-        startWithAPast(options(3));
-        LocalNode receiver = cluster.followers().getFirst();
-        LocalNode source = cluster.followers().getLast();
-        String seat = aSoldSeat();
-        source.stop();
-        try (var store = new RocksStore(source.dataDir().resolve("index"), IndexOptions.SMALL)) {
-            store.call(rocks -> {
-                rocks.delete(Name.tag(seat).bytes);
-                rocks.compactRange();
-                return true;
-            });
-        }
-        source.start();
-        cluster.awaitReady();
-        assertThat(count(source, Query.tagged(seat)))
-                .as("what the damaged index says")
-                .isZero();
-
-        FaultyNetwork.Trouble slow = emptyBehindASlowLink(receiver);
-        assertThat(awaitCopy(receiver).group(1)).as("a follower is asked first").isEqualTo(source.id());
-        awaitLine(INDEX_COPY, receiver, 2);
-        slow.mend();
-
-        receiver.awaitReady();
-        assertThat(healing(receiver, "reports")).contains("copied from " + source.id() + " is not used");
-        assertThat(healing(receiver, "indexesCopied")).isEqualTo("1");
-        assertThat(count(receiver, Query.tagged(seat))).isPositive();
-    }
-
-    @Test
-    void withItsSourceGoneForGoodAVoterIndexesTheLogItself() {
-        startWithAPast(options(3));
-        LocalNode receiver = cluster.followers().getFirst();
-        Buyers buyers = startBuyers();
-        FaultyNetwork.Trouble slow = emptyBehindASlowLink(receiver);
-        receiver.await(
-                "counting again",
-                status -> "catching_up".equals(status.details().get("standing")));
-        await("a part of the index", () -> bytesIn(receiver, "index.incoming") > 0);
-
-        cluster.node(awaitCopy(receiver).group(1)).kill();
-        slow.mend();
-
-        receiver.awaitReady();
-        buyers.awaitMoreSales();
-        assertThat(healing(receiver, "indexesCopied")).isEqualTo("0");
-        await("the unfinished copy to go", () -> bytesIn(receiver, "index.incoming") == 0);
-        assertAnswersLikeTheLog(receiver, buyers);
-    }
-
-    @Test
-    void aReadReplicaReplacesItsDamagedIndexWithACopy() throws IOException {
-        startWithAPast(options(3).replicas(1));
-        LocalNode replica = cluster.replicas().getFirst();
-        Buyers buyers = startBuyers();
-        replica.stop();
-        replica.start();
-        replica.awaitReady();
-
-        File largest = filesIn(replica, "index")
-                .max(Comparator.comparingLong(File::length))
-                .orElseThrow();
-        damage(largest);
-        replica.http().post("/v1/admin/verify", "{}");
-
-        await("a copy", () -> healing(replica, "indexesCopied").equals("1"));
-        assertThat(replica.awaitReady().details().get("indexRebuilds")).hasToString("1");
-        assertAnswersLikeTheLog(replica, buyers);
-    }
 
     @Test
     void aVoterThatIsKilledWhileItCopiesSegmentsGoesOnWithThemAndIsNotSentThemAgain() {
@@ -285,7 +170,8 @@ class CopiedFilesTest extends RealProcessTest {
     @Test
     void anIndexIsCopiedBesideTheSegmentsAndUsedOnceTheyAreInPlace() {
         start(options(3)
-                .customise(spec -> behindAProxy(spec).plusArguments("--segment-mib", "1", "--index-memory-mib", "2")));
+                .customise(spec -> PeerProxy.behindAProxy(spec, network)
+                        .plusArguments("--segment-mib", "1", "--index-memory-mib", "2")));
         fill();
         LocalNode receiver = cluster.followers().getFirst();
         Buyers buyers = startBuyers();
@@ -372,7 +258,8 @@ class CopiedFilesTest extends RealProcessTest {
 
     /** These tests edit plain segments, which a node on a nearly full disk would compress at once. */
     private void startWithManySegments(ClusterOptions options) {
-        start(options.customise(spec -> behindAProxy(spec).plusArguments("--segment-mib", "1", "--no-compression")));
+        start(options.customise(
+                spec -> PeerProxy.behindAProxy(spec, network).plusArguments("--segment-mib", "1", "--no-compression")));
     }
 
     /** Appends enough for a copy to be worth while, in many entries. Returns about how many bytes that takes. */
@@ -395,106 +282,5 @@ class CopiedFilesTest extends RealProcessTest {
     private static long sentToPeers(LocalNode node) {
         var tree = (Map<?, ?>) node.awaitReady().details().get("tree");
         return Long.parseLong(String.valueOf(Objects.requireNonNull(tree).get("peerBytesSent")));
-    }
-
-    private static void damage(File file) throws IOException {
-        try (var open = new RandomAccessFile(file, "rw")) {
-            open.seek(open.length() / 2);
-            open.writeLong(0x1234_5678_9ABC_DEF0L);
-        }
-    }
-
-    private FaultyNetwork.Trouble slowDown(LocalNode node, int millisPerChunk) {
-        int index = node.spec().number() - 1;
-        return network.disturb((_, to) -> to == index, Link.delayed(millisPerChunk));
-    }
-
-    /** Counts from 1, in the output of the node's latest process. */
-    private static MatchResult awaitLine(Pattern line, LocalNode node, int number) {
-        await(
-                line + " in the output",
-                () -> line.matcher(node.output()).results().count() >= number);
-        return line.matcher(node.output()).results().toList().get(number - 1);
-    }
-
-    private void startWithAPast(ClusterOptions options) {
-        cluster = closedAfterwards(LocalCluster.prepare(options.customise(this::behindAProxy)));
-        Past.give(cluster, cluster.voters(), OnSalePlan.scaled(0.01, 1), 16, EVENTS, _ -> {});
-        cluster.startAll();
-        cluster.awaitReady();
-    }
-
-    private NodeSpec behindAProxy(NodeSpec spec) {
-        int index = spec.number() - 1;
-        try {
-            return spec.withPeerHost(FaultyNetwork.hostOf(index))
-                    .withAdvertisedPeer(network.proxy(index, FreePorts.claim(), NodeSpec.port(spec.peer())));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** The link is so slow that a copy takes several seconds, and the log far longer. */
-    private FaultyNetwork.Trouble emptyBehindASlowLink(LocalNode node) {
-        node.kill();
-        node.wipe();
-        FaultyNetwork.Trouble slow = slowDown(node, 120);
-        node.start();
-        return slow;
-    }
-
-    private static MatchResult awaitCopy(LocalNode node) {
-        return awaitLine(INDEX_COPY, node, 1);
-    }
-
-    private String aSoldSeat() {
-        return pageAfter(cluster.leader(), EVENTS / 2).stream()
-                .flatMap(stored -> stored.event().tags().stream())
-                .filter(tag -> tag.startsWith("seat:"))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    /** The tags of some old and new events must each find what they find on a voter that indexed the log itself. */
-    private void assertAnswersLikeTheLog(LocalNode node, Buyers buyers) {
-        buyers.close();
-        LocalNode other = cluster.allBut(node).stream()
-                .filter(LocalNode::isAlive)
-                .findFirst()
-                .orElseThrow();
-        long head = count(other, Query.ALL);
-        for (long after : List.of(0L, head / 2, head - 20)) {
-            List<StoredEvent> page = pageAfter(other, after);
-            assertThat(pageAfter(node, after)).isEqualTo(page);
-            for (String tag : page.stream()
-                    .flatMap(stored -> stored.event().tags().stream())
-                    .toList())
-                assertThat(count(node, Query.tagged(tag))).isPositive().isEqualTo(count(other, Query.tagged(tag)));
-        }
-    }
-
-    private List<StoredEvent> pageAfter(LocalNode node, long position) {
-        return at(node).read(
-                        Selection.events(Query.ALL).after(Position.of(position)).limit(20), Consistency.FRESH)
-                .first()
-                .events();
-    }
-
-    private long count(LocalNode node, Query query) {
-        return at(node).read(Selection.count(query), Consistency.FRESH).first().count();
-    }
-
-    private static String healing(LocalNode node, String figure) {
-        var healing = (Map<?, ?>) node.await("answering", _ -> true).details().get("healing");
-        return String.valueOf(Objects.requireNonNull(healing).get(figure));
-    }
-
-    private static long bytesIn(LocalNode node, String folder) {
-        return filesIn(node, folder).mapToLong(File::length).sum();
-    }
-
-    private static Stream<File> filesIn(LocalNode node, String folder) {
-        return Stream.ofNullable(node.dataDir().resolve(folder).toFile().listFiles())
-                .flatMap(Stream::of);
     }
 }

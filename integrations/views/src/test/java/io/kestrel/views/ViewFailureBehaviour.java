@@ -1,0 +1,169 @@
+package io.kestrel.views;
+
+import static io.kestrel.views.TestCluster.PATIENCE;
+import static io.kestrel.views.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.views.ViewStatus.State;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+
+/** On any database, an event that fails is retried, and then stops its partition or is parked. */
+abstract class ViewFailureBehaviour extends ViewFixture {
+    @Test
+    void aFailureThatPassesIsRetriedWithNothingLeftOfTheFailedAttempts() throws Exception {
+        AtomicInteger failures = new AtomicInteger(2);
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            apply(event, sql);
+            sql.query("SELECT seat FROM {seats}", row -> row.getString(1));
+            if (failures.getAndDecrement() > 0) throw new IOException("not yet");
+        }));
+        awaitRows(view, append("A:1"), "A:1");
+    }
+
+    @Test
+    void itStopsExactlyAtAFailingEventAndGoesOnOnceThatIsPutRight() throws Exception {
+        poison.add("4");
+        Position last = append("A:1", "A:2", "B:3", "A:4", "B:5");
+        RunningView view = start(seats().onFailure(QUICK_STOP).onEvent(this::apply));
+
+        eventually().until(() -> view.status().state() == State.STOPPED);
+        assertThat(view.status().problem()).contains("position " + (last.value() - 1), "cannot apply 4");
+        assertThat(rows()).containsExactly("A:12", "B:3");
+
+        poison.clear();
+        awaitRows(view, last, "A:124", "B:35");
+        eventually().until(() -> view.status().state() == State.LIVE);
+    }
+
+    @Test
+    void aStoppedPartitionIsLeftBehindAndLaterSharesTheOthersSubscriptionAgain() throws Exception {
+        poison.add("1");
+        append("A:1");
+        RunningView view =
+                start(seats().partitionedBy("seat:", 2).onFailure(QUICK_STOP).onEvent((event, sql) -> {
+                    if (event.event().data().size() == 1) apply(event, sql);
+                }));
+        String megabyte = "x".repeat(1 << 20);
+        for (long sent = 0; sent < 2 * SharedFeeds.BUFFER_BYTES; sent += megabyte.length()) append("D:" + megabyte);
+        Position last = append("A:2", "D:3");
+        eventually().until(() -> rows().equals(List.of("D:3")));
+
+        poison.clear();
+        awaitRows(view, last, "A:12", "D:3");
+        eventually()
+                .until(() -> cluster.nodes()
+                                .leader()
+                                .http()
+                                .metric("kestrel_subscriptions")
+                                .orElse(0)
+                        == 1);
+    }
+
+    @Test
+    void aParkedEventHoldsUpOnlyItsOwnTagEvenAfterARestart() throws Exception {
+        poison.add("2");
+        View parking = seats().partitionedBy("seat:", 1).onFailure(QUICK_PARK).onEvent(this::apply);
+        RunningView first = start(parking);
+        awaitRows(first, append("A:1", "A:2", "B:1", "A:3"), "A:1", "B:1");
+        first.close();
+
+        RunningView view = start(parking);
+        awaitRows(view, append("A:4", "B:5"), "A:1", "B:15");
+        assertThat(view.parked()).extracting(ParkedEvent::tag).containsExactly("seat:A", "seat:A", "seat:A");
+        assertThat(view.parked().getFirst().failure()).contains("cannot apply 2");
+        assertThat(view.retryParked()).isZero();
+
+        poison.clear();
+        assertThat(view.retryParked()).isEqualTo(3);
+        assertThat(view.retryParked()).isZero();
+        awaitRows(view, append("A:6"), "A:12346", "B:15");
+    }
+
+    @Test
+    void aRetryFreesATagWhoseEventsKeepComing() throws Exception {
+        poison.add("1");
+        RunningView view =
+                start(seats().partitionedBy("seat:", 1).onFailure(QUICK_PARK).onEvent(this::apply));
+        awaitRows(view, append("A:1", "A:2"));
+        poison.clear();
+
+        // Between the retry's listing of the parked events and its first transaction, the owner parks one more.
+        AtomicInteger borrowed = new AtomicInteger();
+        Thread retrying = Thread.currentThread();
+        DataSource busy = (DataSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (_, method, arguments) -> {
+                    if (Thread.currentThread().equals(retrying) && borrowed.decrementAndGet() == 0)
+                        awaitRows(view, append("A:3"));
+                    return method.invoke(database.pool(), arguments);
+                });
+        var retry = new ParkedRetry(view.view(), cluster.client(), new Database(busy, "seats", view.instance()));
+        borrowed.set(2);
+
+        assertThat(retry.retryAll()).isEqualTo(3);
+        assertThat(view.parked()).isEmpty();
+        awaitRows(view, append("A:4"), "A:1234");
+    }
+
+    @Test
+    void aDiscardedEventIsSkippedAndAFullParkStopsThePartition() throws Exception {
+        poison.add("1");
+        RunningView view = start(seats().partitionedBy("seat:", 1)
+                .onFailure(QUICK_PARK.withMostParked(2))
+                .onEvent(this::apply));
+        Position last = append("A:1", "A:2", "A:3", "B:4");
+        eventually().until(() -> view.status().state() == State.STOPPED);
+        assertThat(view.status().problem()).contains("no more than 2");
+
+        assertThat(view.discardParked(view.parked().getFirst().position())).isTrue();
+        assertThat(view.await(last, PATIENCE)).isTrue();
+        assertThat(view.parked()).as("they only waited").allMatch(parked -> parked.failure() == null);
+        assertThat(view.retryParked()).isEqualTo(2);
+        assertThat(rows()).containsExactly("A:23", "B:4");
+    }
+
+    @Test
+    void anEventThatTheDatabaseRejectsIsParkedEvenIfTheHandlerSwallowsTheError() throws Exception {
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            sql.update("INSERT INTO {seats} VALUES (?, ?)", event.tagValue("seat:"), data(event));
+            try {
+                sql.query("SELECT seat FROM {seats}", row -> row.getString(1));
+            } catch (SQLException _) {
+                // The insert is sent only now.
+            }
+        }));
+        awaitRows(view, append("A:1", "A:2", "B:3"), "A:1", "B:3");
+        assertThat(view.parked()).hasSize(1);
+    }
+
+    @Test
+    void aMissingTableStopsTheViewAndParksNothing() throws Exception {
+        RunningView view = start(seats().onFailure(QUICK_PARK)
+                .onEvent((event, sql) -> sql.update("INSERT INTO notes VALUES (?)", data(event))));
+        Position last = append("A:1");
+        eventually().until(() -> view.status().state() == State.STOPPED);
+
+        database.execute("CREATE TABLE notes (note VARCHAR)");
+        assertThat(view.await(last, PATIENCE)).isTrue();
+        assertThat(database.select("SELECT note FROM notes")).containsExactly("1");
+    }
+
+    @Test
+    void anEventWithTwoPartitioningTagsFailsAndOneWithNoneDoesNot() throws Exception {
+        RunningView view = start(seats().partitionedBy("seat:", 3)
+                .onFailure(QUICK_PARK)
+                .onEvent((event, sql) -> sql.update("INSERT INTO {seats} VALUES (?, '')", data(event))));
+        Position last = cluster.append(List.of(
+                Event.of(type, "seat:A", "seat:B").withData("both"),
+                Event.of(type).withData("none")));
+        awaitRows(view, last, "none:");
+        assertThat(view.parked().getFirst().failure()).contains("2 tags");
+    }
+}
