@@ -164,3 +164,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With seed 75733564 two planted bugs went unnamed. A balance that ignores the window broke a rule but no limit, since few errands met on one; the run now has rushes on a limit. The late answer stalled a node's first append of any kind, which was not late if it had the 5 s of an append with no key. It now stalls the first group over HTTP, for as long. `PlantedBugTest`
 - With seed 55528562 the planted "acknowledgement before sync" lost nothing, probably because the power failed while a new segment held commits up. That was not confirmed. `v3` has gained a fault that cuts the power just after an acknowledgement. At first every cut waited for that moment, which a review found less strict. `PlantedBugTest`
 - The archive's newest index checkpoint once lacked a file. A voter could delete another's file with its last checkpoint, while that voter counted on it for the next. That race was found by reading, and fits the failure. No event was at risk. `ArchivedIndexesTest`
+- An import that was resumed after a power cut could finish with a damaged block in its index, if it never needed that block. It now verifies the index's files first. Found by `ImporterTest`'s power cuts on two cores. `ImporterTest.aRunThatResumesAnUnfinishedOneLeavesNoDamageInTheIndex`

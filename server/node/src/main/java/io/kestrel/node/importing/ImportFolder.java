@@ -115,6 +115,8 @@ public final class ImportFolder implements AutoCloseable {
     /** From now until {@link #finish}, no node starts here. */
     void begin() throws IOException {
         if (!isChecked()) check();
+        // The last run may have ended in a power cut.
+        else if (!isFinished()) index.discardIfDamaged();
         end.begin();
         DataFolder.withdrawPledge(path);
         // If damage has cost the log its tail, the source supplies that again. No cluster has relied on it.

@@ -9,6 +9,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.read.BatchCursor;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -22,6 +23,17 @@ record ImportedIndex(Path folder, IndexOptions options, SegmentLog log, ImportPr
         } catch (DamagedIndexException damage) {
             discard(damage);
             return openAndReplay(end);
+        }
+    }
+
+    /** Reads every block of the index's files. A run reads only those that it needs, and would leave damage in the others. */
+    void discardIfDamaged() {
+        if (!Files.exists(folder)) return;
+        progress.step("checking the index", 0, 0);
+        try (EventIndex index = open()) {
+            index.verify(_ -> {});
+        } catch (DamagedIndexException damage) {
+            discard(damage);
         }
     }
 

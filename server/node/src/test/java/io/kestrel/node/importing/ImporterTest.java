@@ -27,6 +27,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -105,6 +106,29 @@ class ImporterTest {
                 assertThat(warnings).isEmpty();
             }
             assertThat(operations).isGreaterThan(20);
+        }
+    }
+
+    /** Wherever the damage is, and so also in a block that the run itself never needs. */
+    @Test
+    @Tag("slow")
+    void aRunThatResumesAnUnfinishedOneLeavesNoDamageInTheIndex() throws IOException {
+        for (int tenth = 0; tenth < 10; tenth++) {
+            Path folder = root.resolve("data-" + tenth);
+            ChainHead end = run(folder, events(1, 1000));
+            try (var unfinished = ImportFolder.open(folder, OPTIONS, progress)) {
+                unfinished.begin();
+            }
+            Path table = largestTableIn(folder);
+            byte[] bytes = Files.readAllBytes(table);
+            bytes[bytes.length * tenth / 10] ^= 1;
+            Files.write(table, bytes);
+
+            assertThat(run(folder, events(1, 1000))).isEqualTo(end);
+
+            warnings.clear();
+            assertThat(check(folder)).isEqualTo(end);
+            assertThat(warnings).isEmpty();
         }
     }
 
@@ -313,6 +337,14 @@ class ImporterTest {
         return SegmentCatalog.list(folder.resolve("log"), ChainHead.EMPTY)
                 .get(1)
                 .file(folder.resolve("log"));
+    }
+
+    private static Path largestTableIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve("index"))) {
+            return files.filter(file -> file.toString().endsWith(".sst"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
     }
 
     private static EventIndex openIndex(Path folder) {
