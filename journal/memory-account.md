@@ -49,6 +49,8 @@ One node with 1 GiB of heap on a busy machine, one run each.
 In `bench onsale --scale 0.2` the gRPC loops of three nodes together took 53 µs an append on the new server. Under a third of that was decoding and the node's own work on those
 threads, and about half was the kernel: sending, polling and napping. So a leaner decoder saves garbage and little time. Of the loops' 8.7 KB an append, the decoder's lists
 took 0.6, its strings 0.9 and the replies' buffers 0.9. Lists are now made once at their size, recent names are reused, and a loop's streams share one reply buffer.
+The reuse of names (`NameCache`) is a trade. Decoding a sale with three tags, a clause and a limit in a loop on one thread, three runs each way, allocated 1,212 bytes with it and 1,637 without,
+and took 0.78 to 0.93 µs with it and 0.52 to 0.59 without. It was not timed alone on a cluster.
 
 Appends stay objects of the model, and keep a future each. Decoding was about 4 µs an append, and futures did not show in the profile.
 
