@@ -1,8 +1,12 @@
 package io.kestrel.cli.process;
 
+import static io.kestrel.cli.process.RealProcessTest.PATIENCE;
+
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -90,6 +94,12 @@ abstract class ClientScenarioFixture {
     final void connect() {
         client.connect(cluster.addresses()).expect("connected");
         client.buy(tag("seat:first"), tag("fan:first")).expect("accepted");
+    }
+
+    final void setRule(Rule rule) {
+        try (KestrelClient admin = KestrelClient.builder(cluster.addresses()).timeout(PATIENCE).build()) {
+            admin.admin().setRule(rule);
+        }
     }
 
     final void connectTo(LocalNode only) {

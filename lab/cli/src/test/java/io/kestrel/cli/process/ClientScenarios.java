@@ -89,10 +89,7 @@ abstract class ClientScenarios extends ClientScenarioFixture {
     @Scenario
     void decidesAndMakesEachNoFinal() {
         connect();
-        try (KestrelClient admin =
-                KestrelClient.builder(cluster.addresses()).timeout(PATIENCE).build()) {
-            admin.admin().setRule(Rule.onTag("banned", tag("fan:banned"), 0, "SeatSold"));
-        }
+        setRule(Rule.onTag("banned", tag("fan:banned"), 0, "SeatSold"));
         client.buy(seat, tag("fan:banned")).expect("declined").has("reason", "rule");
         long position = client.buy(seat, fan).key(key).expect("accepted").number("first");
         client.buy(seat, fan).key(key).expect("accepted").has("first", position).has("duplicate", true);

@@ -29,6 +29,19 @@ final class TypeScriptClientTest extends ClientScenarios {
     }
 
     @Scenario
+    void theExampleOfTheProjectsReadmeRuns() throws IOException {
+        assertThat(new Guide("README.md").fenced("ts"))
+                .singleElement()
+                .isEqualTo(Files.readString(FOLDER.resolve("examples/six-a-fan.ts")));
+        setRule(ReadmeTest.SIX_A_FAN);
+
+        String connect = "KESTREL_CONNECT=" + String.join(",", cluster.addresses());
+        assertThat(Toolchain.run(FOLDER, "env", connect, "node", "build/examples/six-a-fan.js"))
+                .contains("seat:D7 breaks six-a-fan\n");
+        assertThat(cluster.log(Query.tagged("fan:ed"))).hasSize(6);
+    }
+
+    @Scenario
     void theQuickstartInItsReadmeRuns() throws IOException {
         assertThat(Files.readString(FOLDER.resolve("README.md")))
                 .contains(Files.readString(FOLDER.resolve("examples/quickstart.ts")));
