@@ -24,7 +24,7 @@ expiry costs nothing an event.
   early "no".
 - **Findings advance; they are not redone.** An expensive clause can take longer to resolve than the window lasts.
   Starting it again would never finish. Counts only grow, so it adds the matches since its last head, which is cheap.
-- **A verdict waits for the tip's batch, by hash.** The design asks that a conflict wait for the batch it rests on.
+- **A verdict waits for the tip's batch, by hash.** Our first plan was that a conflict wait for the batch it rests on.
   Since batches chain, the commit of a later one proves the earlier ones, so each round waits for one hash, in one
   queue. A verdict that rests only on committed events does not wait at all.
 - **Duplicates are compared with the log, not with a fingerprint.** A resend is rare, so it can afford to read its
@@ -36,9 +36,9 @@ expiry costs nothing an event.
 - **After a dropped batch, everything in flight is Unknown.** Much of it could be retried inside the leader, but the
   client must handle Unknown anyway, and a second way of settling appends is a second place for a bug.
 
-## A hazard that the design did not list
+## A hazard that we had not foreseen
 
-The design warns that a leader can apply an entry before its disk has it. A follower can too, and worse: a heartbeat
+We knew that a leader can apply an entry before its disk has it. A follower can too, and worse: a heartbeat
 moves its commit index while its disk still holds a deposed leader's entry at that index. Reading "position 41" from the
 file then returns an event that never committed. So recent batches stay in memory until the disk holds that very index
 and term. `CommitPathTest.whatWasAppliedIsServedThoughTheDiskStillHoldsADeposedLeadersEvents` stages it.

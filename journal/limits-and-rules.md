@@ -32,7 +32,7 @@ that batch has been applied.
 | A restore | A backup holds the batches, and the records are in them. |
 | A Declined that is not recorded, for a key that was never sent before | It waits for the batches before it, and for a majority to confirm the leader. |
 
-The contract would also let the node skip the record for a key that it made itself. It does not, since it shows that key in its answer.
+[The guarantees](../docs/guarantees.md#the-six-answers) would also let the node skip the record for a key that it made itself. It does not, since it shows that key in its answer.
 Nor does a follower decline on a fresh read: clients send appends to the leader anyway, and it would be a second way to say no.
 
 ## Records that take no position

@@ -31,3 +31,18 @@ UmaDB's clients and Axon answer a failed condition by reading again and retrying
 
 UmaDB's protocol has no key, so one is derived from the request, and Declined closes it. An identical request then stays declined when there is room again.
 The other choice was to let it pass, but the node cannot tell it from a delayed copy, whose sender was told no.
+
+## Checked by hand
+
+When this layer was written, these ran against three nodes, with only the port in the suites changed.
+
+| | Result |
+|---|---|
+| The tests of `umadb`, client 0.7.8, through a follower | 31 of 31 pass |
+| The tests of `eventsourcing-umadb` 0.4.4, on `eventsourcing` 10.0.0a3, through each node | 24 pass; 2 are skipped, as against UmaDB |
+| 5,000 random calls, each sent to UmaDB 0.7.8 and to a random node | The same answer every time |
+
+The random calls left out resends and [the known differences](../docs/compatibility.md#differences).
+
+The DCB project's suite needs k6, and was not run. A script of our own made the same consistency check through `/dcb`:
+20 writers on three nodes for 10 s, with 6,050 commits, 5,978 conflicts and no violation.

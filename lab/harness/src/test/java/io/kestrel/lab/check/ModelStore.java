@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The contract's limits, rules and closed keys in a few lines, with the mistakes that a real store could make in them. */
+/** The promised limits, rules and closed keys in a few lines, with the mistakes that a real store could make in them. */
 final class ModelStore {
     enum Mistake {
         NONE,

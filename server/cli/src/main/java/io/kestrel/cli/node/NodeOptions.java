@@ -126,7 +126,7 @@ final class NodeOptions {
     @Option(
             names = "--election-timeout-ms",
             paramLabel = "MILLIS",
-            description = "How long a leader may be silent before it is replaced.")
+            description = "How long a leader may be silent before it is replaced. Default: 600.")
     @Nullable
     Integer electionTimeoutMillis;
 
