@@ -97,7 +97,8 @@ abstract class ClientScenarioFixture {
     }
 
     final void setRule(Rule rule) {
-        try (KestrelClient admin = KestrelClient.builder(cluster.addresses()).timeout(PATIENCE).build()) {
+        try (KestrelClient admin =
+                KestrelClient.builder(cluster.addresses()).timeout(PATIENCE).build()) {
             admin.admin().setRule(rule);
         }
     }

@@ -53,16 +53,17 @@ class ReadmeTest extends RealProcessTest {
     }
 
     private static void runTheJavaExample(String address) {
-try (KestrelClient client = KestrelClient.connect(address)) {   // such as "127.0.0.1:50051"
-    client.admin().setRule(Rule.onPrefix("six-a-fan", "fan:", 6, "SeatSold"));
+        try (KestrelClient client = KestrelClient.connect(address)) { // such as "127.0.0.1:50051"
+            client.admin().setRule(Rule.onPrefix("six-a-fan", "fan:", 6, "SeatSold"));
 
-    for (int n = 1; n <= 7; n++) {
-        String seat = "seat:B" + n;
-        Append sale = Append.of(Event.of("SeatSold", seat, "fan:cy")).onlyIf(Clause.noneEver(Query.tagged(seat)));
-        if (client.append(sale) instanceof AppendResult.Declined no) System.out.println(no.explanation());
-    }
-}
-// rule 'six-a-fan' keeps the balance of fan:cy between 0 and 6, and it was 6 at position 7
+            for (int n = 1; n <= 7; n++) {
+                String seat = "seat:B" + n;
+                Append sale =
+                        Append.of(Event.of("SeatSold", seat, "fan:cy")).onlyIf(Clause.noneEver(Query.tagged(seat)));
+                if (client.append(sale) instanceof AppendResult.Declined no) System.out.println(no.explanation());
+            }
+        }
+        // rule 'six-a-fan' keeps the balance of fan:cy between 0 and 6, and it was 6 at position 7
     }
 
     private String outputOf(String[] words) throws IOException {

@@ -86,7 +86,8 @@ public final class UpCommand implements Callable<Integer> {
 
     @Option(
             names = "--full-speed",
-            description = "Run the voters as benchmarks do. They take up to 6.25 GiB each as they start, and pause less.")
+            description =
+                    "Run the voters as benchmarks do. They take up to 6.25 GiB each as they start, and pause less.")
     boolean fullSpeed;
 
     @Mixin

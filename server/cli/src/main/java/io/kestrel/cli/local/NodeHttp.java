@@ -10,6 +10,10 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,6 +37,7 @@ public final class NodeHttp {
     private final String base;
     private final HttpClient client;
     private final @Nullable String token;
+    private volatile boolean wasListening;
 
     public record Answer(int code, String body) {
         public JsonNode json() {
@@ -73,10 +78,31 @@ public final class NodeHttp {
     /** Empty if the node is down, frozen or not listening yet. */
     public Optional<NodeStatus> status() {
         try {
+            if (!wasListening) requireListener();
+            wasListening = true;
             Answer answer = send(request("/v1/status").timeout(STATUS_TIMEOUT));
             return answer.code() == 200 ? Optional.of(toStatus(answer.json())) : Optional.empty();
+        } catch (ConnectException refused) {
+            wasListening = false;
+            return Optional.empty();
         } catch (IOException | UncheckedIOException unreachable) {
             return Optional.empty();
+        }
+    }
+
+    /**
+     * The default ports lie among those that Linux gives to outgoing connections. While nobody listens, an attempt can be given
+     * the port that it connects to, and so connect to itself. With the JDK's HTTP client, that keeps the node out for a minute.
+     */
+    private void requireListener() throws IOException {
+        URI node = URI.create(base);
+        try (var probe = new Socket(Proxy.NO_PROXY)) {
+            probe.setReuseAddress(true);
+            probe.connect(new InetSocketAddress(node.getHost(), node.getPort()), (int) STATUS_TIMEOUT.toMillis());
+            if (probe.getLocalSocketAddress().equals(probe.getRemoteSocketAddress())) {
+                probe.setSoLinger(true, 0);
+                throw new ConnectException("nobody listens at " + base);
+            }
         }
     }
 
