@@ -1,3 +1,5 @@
+# UNTESTED: a test checks that these metrics exist, but none evaluates the expressions.
+#
 # Example alerts. They expect one Prometheus job for each cluster, whose name begins with "kestrel".
 # Tune the thresholds to your load. docs/operations.md says what to do about each failure.
 groups:

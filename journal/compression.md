@@ -97,3 +97,8 @@ With no pauses, compressing and checking ran at 179 MB/s, and took 4.6 s of a co
 Looking at the segments once a minute seemed often enough. On a volume with 161 MB free, `bench onsale --scale 0.02` filled it between two looks, and 9,405 calls got no answer.
 Now the thread that samples the free space wakes the compression when less than a tenth is left. The same run then compressed 11 segments under load, and answered every call.
 This was checked by hand, and no automatic test covers it.
+
+## When the disk will be full
+
+The forecast watches the volume's free space, and not the log's growth, so that the index, compression and other programs' files all count. It fits a line
+to the last hour by least squares. Compactions make the free space a sawtooth, so comparing only the two ends of the hour would mislead.

@@ -76,3 +76,8 @@ files is only warned about: `--data /tmp`, run as root, must not lock everybody 
 
 Logging in each admin handler would miss the next one to be written. The line comes from the permit instead, for every call that needs `admin`, and a method
 that nobody has classified needs `admin`. Denials are rate-limited for each token apart, or a flood of strangers could hide what one holder tries.
+
+## Probes and metrics
+
+Load balancers and supervisors must reach `/healthz` and `/readyz` without a token, so those two answer with a status code and nothing else. Prometheus has a
+grant of its own, `metrics`, so that its token cannot read events.

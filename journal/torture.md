@@ -99,3 +99,10 @@ Seed 658578014 of `ShortTortureTest`, without that compiler and on two cores tha
 at 11.8 s, yet the clients noted no answer of a voter, on any route, before 13 s. The first HTTP answers of all three voters were noted together at 16.6 s, one of them for an append that was
 stamped at 10.2 s. That points to the run's own process loading classes, and not to the nodes, but no profile has confirmed it. The next step is to use each route once before the load begins.
 Seed 592781303, with that compiler and two cores to itself, had 5 late answers, all within the first ten seconds of its load.
+
+## Editions
+
+A failure is recorded by its seed, but each new fault or call changes what a seed draws. A seed that had failed could then pass only because it no longer
+did the same thing. So the run has editions (`--edition`). What is new goes into the latest, and draws no random number in an earlier one.
+
+*A mistake.* `v2` once gained a fault after its seeds had been recorded. That was undone, and the fault went into `v3`; see [the runs](fault-runs.md).

@@ -49,7 +49,7 @@ final class TypeScriptClientTest extends ClientScenarios {
         String connect = "KESTREL_CONNECT=" + String.join(",", cluster.addresses());
         assertThat(Toolchain.run(FOLDER, "env", connect, "node", "build/examples/quickstart.js"))
                 .containsSubsequence("fan:ada committed\n", "fan:bo rejected\n");
-        assertThat(cluster.log(Query.tagged("seat:A1")))
+        assertThat(cluster.log(Query.tagged("seat:T1")))
                 .extracting(sale -> sale.event().data().asText())
                 .containsExactly("{\"price\":80}");
     }

@@ -42,12 +42,13 @@ class ViewsGuideTest extends RealProcessTest {
                         "INSERT INTO {seats} VALUES (?, ?)", event.tagValue("seat:"), event.tagValue("fan:")))
                 .start(client, dataSource);
 
-        var sale = (AppendResult.Committed) client.append(Append.of(Event.of("SeatSold", "seat:A1", "fan:ada")));
+        Append order = Append.of(Event.of("SeatSold", "seat:V1", "fan:vi")).withKey("order-V1");
+        var sale = (AppendResult.Committed) client.append(order);
         boolean visible = seats.await(sale.last(), Duration.ofSeconds(30)); // now SELECT * FROM seats has the sale
         closedAfterwards(seats);
 
         assertThat(visible).isTrue();
-        assertThat(select("SELECT seat || ' ' || fan FROM seats")).containsExactly("A1 ada");
+        assertThat(select("SELECT seat || ' ' || fan FROM seats")).containsExactly("V1 vi");
     }
 
     @Test
