@@ -1,11 +1,11 @@
 # Journal
 
-There is one entry for each decision: the problem, the options, why one was chosen, and the wrong guesses. An entry keeps
-the figures and the words of its day. [Performance](../docs/performance.md) has the figures to quote, and
+There is one entry for each decision: the problem, the options, why one was chosen, and the wrong guesses. An entry
+keeps the figures and the words of its day. [Performance](../docs/performance.md) has the figures to quote, and
 [names](names.md#old-and-new-names) translates old names into present ones.
 
-The status says whether an entry's decision still **holds,** or was **superseded** by another. A **record of runs** decides
-nothing, and is true only of the builds that it names.
+The status says whether an entry's decision still **holds,** or was **superseded** by another. A **record of runs**
+decides nothing, and is true only of the builds that it names.
 
 ## Appends
 
@@ -108,8 +108,10 @@ Nothing here is part of the build.
 - [index-levelled-compaction](paths/index-levelled-compaction/README.md): the compaction that lost
 - [io-uring-client](paths/io-uring-client/client.patch): the client on io_uring, which saved nothing
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
-- [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, superseded by [one that grows](index-stubs.md#a-cache-that-holds-them)
-- [segment-copy](paths/segment-copy/README.md): catching up by copying files, as a script; superseded by [copying-files](copying-files.md)
+- [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, superseded by
+  [one that grows](index-stubs.md#a-cache-that-holds-them)
+- [segment-copy](paths/segment-copy/README.md): catching up by copying files, as a script; superseded by
+  [copying-files](copying-files.md)
 - [import-source](paths/import-source/Source.java): the lines that imports were timed with
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority
 - [paced-copy](paths/paced-copy/README.md): copying files at a fixed rate, which doubled the time

@@ -1,6 +1,7 @@
 # The comparison in the README
 
-The README's table is from each project's own documents, read in January 2027. We measured only PostgreSQL, etcd and UmaDB.
+The README's table is from each project's own documents, read in January 2027. We measured only PostgreSQL, etcd and
+UmaDB.
 
 | Store | What we say | Source |
 |---|---|---|
@@ -13,5 +14,6 @@ The README's table is from each project's own documents, read in January 2027. W
 The rates are from [one run of `bench spread --peers`](earlier-runs.md#against-other-stores), on `42792f3`.
 [The benchmarks' guide](../docs/benchmarks.md#spread) says how each peer was set up, and what it does not promise.
 
-KronosDB's authors report 234,000 appends a second with a p99 of 1.7 ms, on three machines with NVMe disks, in runs of 8 s. That is another workload on other
-hardware, so the README does not set it beside ours, and does not claim that Kestrel is the faster.
+KronosDB's authors report 234,000 appends a second with a p99 of 1.7 ms, on three machines with NVMe disks, in runs of
+8 s. That is another workload on other hardware, so the README does not set it beside ours, and does not claim that
+Kestrel is the faster.
