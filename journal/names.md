@@ -47,6 +47,7 @@ Entries keep the words of their day. Since `4f49d9d` the folders, the packages a
 | `gateway.grpc` | Decoder → RequestParser, Envelope → RequestsReader, GrpcDoor → GrpcServer, Outbox → ReplyBuffer, Pieces → PageSplitter, Request → ExchangeRequest, Rota → FairScheduler, Ticket → PendingRequest, WireScale → WireSizeEstimator |
 | `gateway.http` | Answers → HttpAnswers, Connection → HttpConnection, HttpDoor → HttpServer, JsonScale → JsonSizeEstimator, Rehearsal → HttpWarmUp |
 | `index` | Buckets → BucketCache, Checkpoint → IndexCheckpoint, CompactionPace → CompactionRateLimiter, Database → RocksStore, Evaluation → QueryEvaluation, FlushPace → FlushRateLimiter, FrozenPart → ImmutableMemtable, Growth → ArrayGrowth, KeyHorizon → RecentKeyFilter, Manifest → RocksManifest, Memory → MemtableList, MemoryPart → Memtable, MemoryRun → MemtableRun, PartWriter → MemtableWriter, Run → PostingRun, Scrubber → IndexScrubber, Sealing → TailSealer, SeenTerms → TermBloomFilter, Stubs → TailCache, SweepMark → TailCompactionMark, Sweeper → TailCompactor, TableCheck → SstCheck, TableFile → SstFile, View → LayeredView |
+| `lab.bench` | Absence → CatchUpPlan, Agenda → TimerWheel, Doubter → CatchUpReader, Havoc → FleetFaults, Manner → BuyingStrategy, Meeting → HostBarrier, Switchboard → NodeProxies, Till → MeteredClient, Witness → SubscriberDigest |
 | `log` | Catalog → SegmentCatalog, LossNote → DataLossMarker, Patch → HolePatch, Recovery → RecoveryResult, Redo → RedoRecord, Room → DiskReserve, SealWalk → SegmentDigestResolver, Seals → SegmentDigests, Sidecar → OffsetIndexFile, TailFile → ActiveSegmentFile, Trails → SequentialReadDetector |
 | `log.backup` | Manifest → BackupManifest |
 | `node` | Assembly → NodeRuntime, Heap → HeapLimits, Presence → PingResponse, Restoration → BackupRestorer, Room → DiskFullRetry |
