@@ -166,3 +166,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - The archive's newest index checkpoint once lacked a file. A voter could delete another's file with its last checkpoint, while that voter counted on it for the next. That race was found by reading, and fits the failure. No event was at risk. `ArchivedIndexesTest`
 - An import that was resumed after a power cut could finish with a damaged block in its index, if it never needed that block. It now verifies the index's files first. Found by `ImporterTest`'s power cuts on two cores. `ImporterTest.aRunThatResumesAnUnfinishedOneLeavesNoDamageInTheIndex`
 - `kestrel up` sometimes failed with "Address already in use", and kept failing for a minute. Its own polling of a node that was not listening yet had connected a socket to itself, on that node's port. Found by [trying the quickstarts](first-use.md). `NodeHttpTest`
+- On a volume whose blocks were mostly reserved, a half-empty disk counted as nearly full. So nodes compressed their logs in mid-rush, at a quarter of a core each, and the alert for a filling disk would have fired. Found in a profile of `onsale`. `DiskForecastTest.blocksThatAreReservedForOthersDoNotMakeAHalfEmptyDiskLookFull`

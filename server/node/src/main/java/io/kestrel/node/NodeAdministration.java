@@ -12,7 +12,6 @@ import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.read.LogExport;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,8 +74,7 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     @Override
     public DiskSpace diskSpace() {
         try {
-            FileStore volume = Files.getFileStore(folder);
-            return new DiskSpace(volume.getUsableSpace(), volume.getTotalSpace());
+            return DiskSpace.of(Files.getFileStore(folder));
         } catch (IOException _) {
             return new DiskSpace(0, 0);
         }

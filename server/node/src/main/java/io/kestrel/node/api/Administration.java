@@ -8,6 +8,8 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
+import java.io.IOException;
+import java.nio.file.FileStore;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask of a node. Futures fail with a message that says what to do. */
 public interface Administration {
-    record DiskSpace(long freeBytes, long totalBytes) {}
+    record DiskSpace(long freeBytes, long totalBytes) {
+        public static DiskSpace of(FileStore volume) throws IOException {
+            return of(volume.getUsableSpace(), volume.getUnallocatedSpace(), volume.getTotalSpace());
+        }
+
+        /** As {@code df} counts: blocks that are reserved for others are neither free nor part of the total. */
+        public static DiskSpace of(long usableBytes, long unallocatedBytes, long volumeBytes) {
+            return new DiskSpace(usableBytes, volumeBytes - unallocatedBytes + usableBytes);
+        }
+    }
 
     /** Founds a new cluster of this node and its configured peers, all of which must be running on empty disks. */
     CompletableFuture<UUID> found();

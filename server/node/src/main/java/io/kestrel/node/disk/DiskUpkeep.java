@@ -1,11 +1,11 @@
 package io.kestrel.node.disk;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.node.api.Administration.DiskSpace;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -71,8 +71,8 @@ public final class DiskUpkeep implements AutoCloseable {
 
     private long sample() {
         try {
-            FileStore volume = Files.getFileStore(logFolder);
-            forecast.add(System.nanoTime(), volume.getUsableSpace(), volume.getTotalSpace());
+            DiskSpace space = DiskSpace.of(Files.getFileStore(logFolder));
+            forecast.add(System.nanoTime(), space.freeBytes(), space.totalBytes());
             if (forecast.isShortOfSpace()) compressing.wake();
         } catch (IOException e) {
             LOG.debug("Cannot tell how much room {} has", logFolder, e);

@@ -2,6 +2,7 @@ package io.kestrel.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.node.api.Administration.DiskSpace;
 import java.time.Duration;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,18 @@ class DiskForecastTest {
 
     private final DiskForecast forecast = new DiskForecast();
     private long seconds;
+
+    @Test
+    void blocksThatAreReservedForOthersDoNotMakeAHalfEmptyDiskLookFull() {
+        DiskSpace space = DiskSpace.of(24 * GB, 232 * GB, 252 * GB);
+        forecast.add(0, space.freeBytes(), space.totalBytes());
+        assertThat(space.totalBytes()).isEqualTo(44 * GB);
+        assertThat(forecast.isShortOfSpace()).isFalse();
+
+        space = DiskSpace.of(4 * GB, 212 * GB, 252 * GB);
+        forecast.add(1, space.freeBytes(), space.totalBytes());
+        assertThat(forecast.isShortOfSpace()).isTrue();
+    }
 
     @Test
     void aSteadyFallIsExtendedToZeroAndWarnedOfOnceItHasLasted() {
