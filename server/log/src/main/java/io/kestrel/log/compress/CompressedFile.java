@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that stands in for another, its <i>content</i>, at about a quarter of the size. The content is cut into blocks of
@@ -44,11 +45,17 @@ public record CompressedFile(int blockBytes, int contentChecksum, long contentBy
      * @throws StartupException if a later release wrote it
      */
     public static CompressedFile open(ByteSource stored) throws IOException {
+        if (openIfCompressed(stored) instanceof CompressedFile file) return file;
+        throw new DamagedBlockException("the header");
+    }
+
+    /** As {@link #open}, but null unless the bytes begin with a sound header. */
+    public static @Nullable CompressedFile openIfCompressed(ByteSource stored) throws IOException {
         byte[] header = stored.read(0, HEADER_BYTES);
         var in = ByteBuffer.wrap(header);
         if (header.length != HEADER_BYTES
                 || in.getInt() != Bytes.checksum(header, Integer.BYTES, HEADER_BYTES)
-                || in.getShort() != MAGIC) throw new DamagedBlockException("the header");
+                || in.getShort() != MAGIC) return null;
         int version = in.getShort();
         if (version != FORMAT_VERSION) {
             throw new StartupException(
@@ -56,9 +63,7 @@ public record CompressedFile(int blockBytes, int contentChecksum, long contentBy
                             .formatted(version));
         }
         var file = new CompressedFile(in.getInt(), in.getInt(), in.getLong(), in.getLong());
-        if (file.blockBytes < 1 || file.blockBytes > MAX_BLOCK_BYTES || file.contentBytes < 0)
-            throw new DamagedBlockException("the header");
-        return file;
+        return file.blockBytes < 1 || file.blockBytes > MAX_BLOCK_BYTES || file.contentBytes < 0 ? null : file;
     }
 
     /**

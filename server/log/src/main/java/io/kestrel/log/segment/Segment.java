@@ -2,12 +2,12 @@ package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.Fingerprint;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** One file of the log. Its name says where it starts, so opening the log reads none but the last. */
 public record Segment(long firstIndex, long firstPosition) {
+    private static final int DIGITS = 19;
     private static final Pattern NAME = Pattern.compile("(0\\d{18})-(0\\d{18})\\.log");
 
     public static Segment after(Fingerprint last) {
@@ -28,7 +28,13 @@ public record Segment(long firstIndex, long firstPosition) {
         return directory.resolve(stem() + ".offsets");
     }
 
+    /** Nearly every read of an old event opens two files, and {@code String.format} costs as much as opening one. */
     private String stem() {
-        return String.format(Locale.ROOT, "%019d-%019d", firstIndex, firstPosition);
+        return padded(firstIndex) + "-" + padded(firstPosition);
+    }
+
+    private static String padded(long number) {
+        String digits = Long.toString(number);
+        return "0".repeat(DIGITS - digits.length()) + digits;
     }
 }

@@ -63,9 +63,8 @@ public final class SegmentFile implements Closeable {
     private @Nullable CompressedFile header() throws IOException {
         if (formIsKnown) return compressed;
         try {
-            compressed = CompressedFile.open(ByteSource.of(channel));
-        } catch (DamagedBlockException plain) {
             // A record's header never passes for that of a compressed file.
+            compressed = CompressedFile.openIfCompressed(ByteSource.of(channel));
         } catch (IOException e) {
             // The rest of a plain file can be read without its first sector.
             if (Disk.isUnreadable(e)) return null;
