@@ -14,7 +14,12 @@ public final class Hashing {
     private Hashing() {}
 
     public static long of(byte[] bytes, int offset, int length) {
-        long hash = SEED + length * ODD;
+        return of(SEED, bytes, offset, length);
+    }
+
+    /** For a table that is saved, together with its seed. */
+    public static long of(long seed, byte[] bytes, int offset, int length) {
+        long hash = seed + length * ODD;
         int end = offset + length;
         long last = 0;
         if (length >= Long.BYTES) {

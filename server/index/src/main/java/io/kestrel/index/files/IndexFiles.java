@@ -17,6 +17,7 @@ import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.IndexStore.Cache;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -58,7 +59,9 @@ public final class IndexFiles {
         IndexCheckpoint checkpoint = checkpoint();
         this.termBloomFilter = new TermBloomFilter(
                 options.termBloomFilterBytes(),
-                checkpoint == null ? 0 : checkpoint.head().position() - originPosition);
+                originPosition,
+                checkpoint == null ? ChainHead.EMPTY : checkpoint.head(),
+                database.termFilterFile());
         this.tailCache = new TailCache(
                 options.tailCacheBytes(),
                 checkpoint == null ? originPosition : checkpoint.head().position());

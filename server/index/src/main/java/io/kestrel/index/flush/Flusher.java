@@ -95,6 +95,8 @@ public final class Flusher {
 
     private void run() {
         var random = new SplittableRandom();
+        // A flush takes seconds, and the log's tail may fill a memtable before this thread has started.
+        loadTermBloomFilter(TERMS_PER_LOAD);
         while (!stopping && database.damage() == null) {
             database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
             if (memory.nextToFlush(restBeforeOtherWork()) == null) {
@@ -116,7 +118,7 @@ public final class Flusher {
 
     public void loadTermBloomFilter(int count) {
         try {
-            if (files.termBloomFilter.isLoading()) files.termBloomFilter.load(files, count);
+            if (files.termBloomFilter.isLoading()) files.termBloomFilter.load(files, count, memory.flushedHead());
         } catch (UncheckedIOException | DamagedIndexException e) {
             // A shortage is tried again, and damage has been remembered.
             LOG.debug("Cannot read the index's tags", e);
@@ -137,6 +139,7 @@ public final class Flusher {
             FlushRateLimiter spread = paceFor(frozen.memtable());
             if (!ingestInDoubt || !reopen(frozen).equals(frozen.head())) {
                 List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);
+                files.termBloomFilter.writeAhead(frozen.memtable().terms, frozen.head());
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }

@@ -99,6 +99,11 @@ public final class RocksStore implements IndexStore {
     }
 
     @Override
+    public Path termFilterFile() {
+        return folder.resolve("tag-filter");
+    }
+
+    @Override
     public <T> T get(byte[] key, Decoder<T> decoder) {
         return call(open -> decoder.decode(open.get(settings.reads, key)));
     }
