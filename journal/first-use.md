@@ -20,6 +20,12 @@ cores of a shared machine, at the lowest priority, with a fast link to the packa
 | The archive: `up`, an append, a restore, and `up` again | 45 | The restored cluster had the event. |
 | `./kestrel tickets`, until it printed its address | 9 | It sold a seat, refused it to a second fan, and showed the rush in Chromium. |
 
+## On 32 cores
+
+`./kestrel demo`, already built and with the fix below, took 31 s. At 15,500 appends a second, commits paused for 226 ms
+at the kill, every buyer got an answer, and the audit passed over 531,817 events. The quickstarts were tried only on two
+cores.
+
 ## What a new user tripped over
 
 **`kestrel up` failed once in six starts,** with "Address already in use", and the next starts failed too for about a
