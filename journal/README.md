@@ -91,6 +91,7 @@ decides nothing, and is true only of the builds that it names.
 | [local-cluster](local-cluster.md) | Real processes on one machine, with no orphans | Holds |
 | [names](names.md) | Folders that show the architecture, and a table of old and new names | Holds |
 | [comparison](comparison.md) | The sources of the README's comparison with other stores | Holds as of January 2027 |
+| [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
 | [bugs](bugs.md) | Each bug that a fault test found, and the test that keeps it away | Kept up to date |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
 | [earlier-runs](earlier-runs.md) | The figures of earlier builds, for every scenario | Record of runs |

@@ -167,3 +167,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - An import that was resumed after a power cut could finish with a damaged block in its index, if it never needed that block. It now verifies the index's files first. Found by `ImporterTest`'s power cuts on two cores. `ImporterTest.aRunThatResumesAnUnfinishedOneLeavesNoDamageInTheIndex`
 - `kestrel up` sometimes failed with "Address already in use", and kept failing for a minute. Its own polling of a node that was not listening yet had connected a socket to itself, on that node's port. Found by [trying the quickstarts](first-use.md). `NodeHttpTest`
 - On a volume whose blocks were mostly reserved, a half-empty disk counted as nearly full. So nodes compressed their logs in mid-rush, at a quarter of a core each, and the alert for a filling disk would have fired. Found in a profile of `onsale`. `DiskForecastTest.blocksThatAreReservedForOthersDoNotMakeAHalfEmptyDiskLookFull`
+- Nodes crashed with corrupt native memory. zstd-jni could take some of its functions from RocksDB's library, whose contexts are 16 bytes larger, and then [wrote past the end of each](native-crash.md). `CompressedFileTest.zstdWorksWithoutTheNamesThatRocksDbExportsToo`
+- A leader that restarted within its process could stop for good, because a retried barrier reached JRaft after it had shut down, and JRaft then throws a `NullPointerException`. The proposal now fails. `FailoverTest.aLeaderThatHasStoppedFailsWhatIsStillProposed`

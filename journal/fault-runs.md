@@ -44,7 +44,7 @@ it was probably the scrubber's, whose blocks of that size came from RocksDB's ch
 **It happened again in 2 of 8 replays of that seed.** Two replays were plain, and one of them ended in the same SIGSEGV, with a block of the same size. Six ran under the first allocator below, at 200 to 1,000 appends a second, and one of them aborted with `malloc(): unaligned fastbin chunk detected`.
 Just before, that node, whose disk had been rolled back, had found a block of postings missing and had begun to rebuild its index. All three crashes came 5 to 10 s after a node's start, about when it closed its index, in rounds with TLS.
 
-**The cause is not known, and nothing was changed.** These found nothing:
+**The cause was [two builds of Zstandard in one process](native-crash.md), and `64f1919c` fixed it.** With only that change, the seed passed 7 of 7 rounds on `5cb5d9a0`. Before that, these had found nothing:
 
 - Reading the code that closes the index, and the calls of Zstandard and of the C library.
 - 42 short rounds of stops, wipes and accepted losses, under an allocator that gives each block of the chosen sizes its own page and never uses it again, so that a use after free crashes at once.
