@@ -35,13 +35,14 @@ final class Leader {
     private long resignAtNanos = NEVER;
     private long announcedIndex;
 
-    Leader(Environment env, ElectionTimer timer, Fitness fitness, Campaign<?> campaign) {
+    /** @param pauseNanos for how long nothing had committed before this term */
+    Leader(Environment env, ElectionTimer timer, Fitness fitness, Campaign<?> campaign, long pauseNanos) {
         this.env = env;
         this.timer = timer;
         term = campaign.term();
         var slowness = new SlowLeaderDetector(env);
         followers = new Followers(env, campaign, slowness);
-        policy = new StepDownPolicy(env, fitness, followers, slowness);
+        policy = new StepDownPolicy(env, fitness, followers, slowness, pauseNanos);
         confirmations = new Confirmations(env, term);
         reads = new ReadIndexBatcher(onEnd -> proveLeadership(env.raft()::voters, onEnd));
         inTouchUntilNanos = env.now() + env.electionTimeoutNanos();

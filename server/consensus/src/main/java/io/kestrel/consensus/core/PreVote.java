@@ -3,6 +3,7 @@ package io.kestrel.consensus.core;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -63,11 +64,16 @@ final class PreVote {
         if (!wouldWin) wouldWinSinceNanos = nowNanos;
         wouldWin = true;
         // The lost leader is not waited for, but any other voter may be better placed and about to answer.
-        boolean allHeard =
-                own.voters().all().stream().allMatch(voter -> all.containsKey(voter) || voter.equals(lostLeader));
-        long waitNanos = allHeard ? 0 : GRACE_NANOS;
+        List<String> unheard = own.voters().all().stream()
+                .filter(voter -> !all.containsKey(voter) && !voter.equals(lostLeader))
+                .toList();
+        long waitNanos = unheard.isEmpty() ? 0 : GRACE_NANOS;
         if (claim(own, all) != Claim.FIT && !peers.isEmpty()) waitNanos = UNFIT_GRACE_NANOS;
         for (PeerStatus peer : peers.values()) waitNanos += headStartNanos(peer, own, all);
+        // Two that cannot hear each other would stand together, and split the votes again and again. So they go by
+        // their ids.
+        waitNanos +=
+                unheard.stream().filter(voter -> voter.compareTo(own.id()) < 0).count() * timeoutNanos / 10;
         return nowNanos - wouldWinSinceNanos >= waitNanos;
     }
 
@@ -87,7 +93,10 @@ final class PreVote {
     }
 
     private static boolean supports(PeerStatus voter, PeerStatus candidate) {
-        return voter.wantsLeader()
+        // A candidate wants no leader while it stands, and the others hear of that only once its own vote is on disk.
+        boolean mayBeStanding =
+                voter.id().equals(candidate.id()) && voter.leader().isEmpty();
+        return (voter.wantsLeader() || mayBeStanding)
                 && voter.health() != Health.STALLED
                 && !voter.votesAs().isAfter(candidate.lastEntry());
     }

@@ -31,15 +31,18 @@ final class StepDownPolicy {
     private final StallTimer outdone = new StallTimer();
     private final long firstIndex;
     private final long electedNanos;
+    private final long pauseBeganNanos;
     private boolean hasServed;
 
-    StepDownPolicy(Environment env, Fitness fitness, Followers followers, SlowLeaderDetector slowness) {
+    StepDownPolicy(
+            Environment env, Fitness fitness, Followers followers, SlowLeaderDetector slowness, long pauseNanos) {
         this.env = env;
         this.fitness = fitness;
         this.followers = followers;
         this.slowness = slowness;
         firstIndex = env.raft().lastIndex();
         electedNanos = env.now();
+        pauseBeganNanos = electedNanos - pauseNanos;
     }
 
     /** Ask at every tick. Null to go on leading. */
@@ -58,13 +61,29 @@ final class StepDownPolicy {
                 : null;
     }
 
-    /** Under a second at the default timeout, so that two seconds suffice even if the next leader proves no better. */
     private boolean isStalled(boolean handingOver) {
         long applied = env.raft().appliedIndex();
         long inLog = applying.stalledNanos(!handingOver && env.raft().lastIndex() > applied, applied, env.now());
         long beforeLog = sequencing.stalledNanos(
                 !handingOver && env.node().hasAppendsWaiting(), env.node().sequencingProgress(), env.now());
-        return Math.max(inLog, beforeLog) > env.electionTimeoutNanos() * 3 / 2;
+        long stalledNanos = Math.max(inLog, beforeLog);
+        return stalledNanos > env.electionTimeoutNanos() * 3 / 2 || prolongsThePause(stalledNanos);
+    }
+
+    /**
+     * Commits must resume within two seconds even if two leaders in a row are sick, and two full waits would leave no time
+     * for the elections. So a leader that has been stalled since its election gives way 1.65 s into the whole pause, provided
+     * that it has had one timeout. After two seconds haste saves nothing, and would only unseat leaders that are merely slow.
+     * These times are for the default timeout.
+     */
+    private boolean prolongsThePause(long stalledNanos) {
+        long timeout = env.electionTimeoutNanos();
+        long pauseNanos = env.now() - pauseBeganNanos;
+        boolean sinceItsElection = env.now() - stalledNanos < electedNanos + timeout / 2;
+        return sinceItsElection
+                && stalledNanos > timeout
+                && pauseNanos > timeout * 11 / 4
+                && pauseNanos < timeout * 10 / 3;
     }
 
     /** The leader is to blame only if there is a healthy majority. Otherwise no other leader would do better. */

@@ -22,11 +22,15 @@ public final class VoterCore {
     private final ElectionTimer timer;
     private final Fitness fitness;
     private final LeaderSearch search;
+    private final StallTimer applying = new StallTimer();
 
     /** Of the last term that this node has led. */
     private @Nullable Leader lastLeader;
 
     private @Nullable MembershipChange change;
+    /** For how long this node had applied nothing, at its last tick. */
+    private long pauseNanos;
+
     private boolean wellConnected;
     private boolean reachesFitMajority;
 
@@ -49,6 +53,7 @@ public final class VoterCore {
         if (change != null) change.tick();
         if (wantsLeader()) search.search();
         else search.rest(timer.leader());
+        pauseNanos = applying.stalledNanos(true, env.raft().appliedIndex(), env.now());
         wellConnected = SlowLeaderDetector.isWellConnected(env, poller);
         reachesFitMajority = search.reachesFitMajorityWithout(timer.leader());
     }
@@ -172,7 +177,7 @@ public final class VoterCore {
         check(term == 0 || term >= ledTerm, "this node leads term %d after term %d", term, ledTerm);
         if (term > ledTerm && env.rejoin().campaignFor(term) instanceof Campaign<?> won) {
             if (lastLeader != null && lastLeader.lastHandOver() instanceof HandOver overtaken) overtaken.fail();
-            lastLeader = new Leader(env, timer, fitness, won);
+            lastLeader = new Leader(env, timer, fitness, won, pauseNanos);
         }
         return lastLeader != null && lastLeader.isCurrent() ? lastLeader : null;
     }

@@ -67,6 +67,20 @@ class PreVoteTest {
     }
 
     @Test
+    void andGoesOnWaitingWhileThatOneStandsButNotIfItHasALeader() {
+        PeerStatus impaired = doubter("n1", 1, 9, Health.IMPAIRED, THREE);
+        PeerStatus fit = doubter("n2", 2, 5, Health.FIT, THREE);
+        PeerStatus notYetAsked = doubter("n3", 3, 4, Health.FIT, THREE);
+        var standing = new PeerStatus(
+                "n2", fit.incarnation(), fit.profile(), 2, fit.lastEntry(), THREE, "", false, Health.FIT);
+        var content = new PeerStatus(
+                "n2", fit.incarnation(), fit.profile(), 1, fit.lastEntry(), THREE, "n1", false, Health.FIT);
+
+        assertThat(waitOf(impaired, standing, notYetAsked)).isEqualTo(TIMEOUT + TIMEOUT / 6);
+        assertThat(waitOf(impaired, content, notYetAsked)).isEqualTo(TIMEOUT / 6);
+    }
+
+    @Test
     void anImpairedVoterWaitsOnlyAMomentForOneThatCannotWin() {
         assertThat(waitOf(doubter("n1", 1, 9, Health.IMPAIRED, THREE), doubter("n2", 2, 5, Health.FIT, THREE)))
                 .isEqualTo(TIMEOUT / 6);
@@ -153,5 +167,15 @@ class PreVoteTest {
                         doubter("n2", 2, 1, Health.FIT, five),
                         doubter("n3", 3, 1, Health.FIT, five)))
                 .isEqualTo(TIMEOUT / 60);
+    }
+
+    @Test
+    void ofTwoThatCannotHearEachOtherTheLowerIdStandsFirst() {
+        Voters five = Voters.of(List.of("n1", "n2", "n3", "n4", "n5"));
+        PeerStatus fourth = doubter("n4", 4, 1, Health.FIT, five);
+        PeerStatus fifth = doubter("n5", 5, 1, Health.FIT, five);
+
+        assertThat(waitOf(doubter("n1", 2, 1, Health.FIT, five), fourth, fifth)).isEqualTo(TIMEOUT / 60);
+        assertThat(waitOf(doubter("n2", 1, 1, Health.FIT, five), fourth, fifth)).isEqualTo(TIMEOUT / 60 + TIMEOUT / 10);
     }
 }

@@ -6,6 +6,7 @@ import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.MembershipChange;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** When a leader gives way, to whom, and when it stays. Times are simulated, and so exact. */
@@ -116,6 +117,33 @@ class FitnessScenariosTest {
         assertThat(cluster.await("a successor", 2000, () -> one.leads() || other.leads()))
                 .isBetween(900L, 1000L);
         assertThat(cluster.countNotes("hands leadership")).isZero();
+    }
+
+    @Test
+    void aSecondSickLeaderInARowGivesWaySooner() {
+        assertThat(termOfAStalledLeaderAfter(machine -> machine.dropsLargePackets = true, 0))
+                .isBetween(650L, 750L);
+    }
+
+    @Test
+    void butNotAfterAShortPauseNorAfterALongOne() {
+        assertThat(termOfAStalledLeaderAfter(Machine::kill, 0)).isBetween(900L, 950L);
+        assertThat(termOfAStalledLeaderAfter(Machine::kill, 3000)).isBetween(900L, 950L);
+    }
+
+    /** In milliseconds, among five voters. */
+    private static long termOfAStalledLeaderAfter(Consumer<Machine> fault, long cutOffMillis) {
+        var five = SimulatedCluster.of(1, 5);
+        Machine first = five.leader();
+        List<Machine> others = five.others(first);
+        fault.accept(first);
+        if (cutOffMillis > 0) others.forEach(five.network::isolate);
+        five.runFor(cutOffMillis);
+        five.network.mend();
+        five.await("a second leader", 5000, () -> others.stream().anyMatch(Machine::leads));
+        Machine second = five.leader();
+        second.sequencerStuck = true;
+        return five.await("it to give way", 5000, () -> !second.leads());
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whatever ails a minority, the leader included, commits resume within two seconds. The time is simulated. */
@@ -39,19 +40,33 @@ class HealthyMajorityTest {
     @EnumSource
     void whateverAilsTwoOfFive(Ailment first) {
         for (Ailment second : Ailment.values()) {
-            Seeds.of(2).forEach(seed -> {
-                var cluster = SimulatedCluster.of(seed, 5);
-                Machine leader = cluster.leader();
-                first.strike(leader, cluster);
-                if (seed % 2 == 0) assertServes(cluster, first);
-                Machine next = seed % 2 == 0 && !cluster.leader().equals(leader)
-                        ? cluster.leader()
-                        : cluster.others(leader).get((int) (seed / 2 % 4));
-                second.strike(next, cluster);
-                assertServes(cluster, first + " and " + second + " on " + next.id);
-                cure(cluster);
-            });
+            Seeds.of(2).forEach(seed -> strikeTwoOfFive(seed, first, second));
         }
+    }
+
+    /** These once paused commits for over two seconds. */
+    @ParameterizedTest
+    @CsvSource({
+        "1041, DROPS_LARGE_PACKETS, DISK_STALLED",
+        "1217, DROPS_LARGE_PACKETS, DISK_STALLED",
+        "1331, SOME_LINKS_CUT, DROPS_LARGE_PACKETS",
+        "3865, DEAF, SOME_LINKS_CUT"
+    })
+    void twoOfFiveThatWereOnceTooSlow(long seed, Ailment first, Ailment second) {
+        strikeTwoOfFive(seed, first, second);
+    }
+
+    private static void strikeTwoOfFive(long seed, Ailment first, Ailment second) {
+        var cluster = SimulatedCluster.of(seed, 5);
+        Machine leader = cluster.leader();
+        first.strike(leader, cluster);
+        if (seed % 2 == 0) assertServes(cluster, first);
+        Machine next = seed % 2 == 0 && !cluster.leader().equals(leader)
+                ? cluster.leader()
+                : cluster.others(leader).get((int) (seed / 2 % 4));
+        second.strike(next, cluster);
+        assertServes(cluster, first + " and " + second + " on " + next.id);
+        cure(cluster);
     }
 
     private static void assertServes(SimulatedCluster cluster, Object fault) {
