@@ -30,6 +30,10 @@ public final class ClientRuntime implements AutoCloseable {
     private final List<Loop> loops = new ArrayList<>();
     private final AtomicInteger next = new AtomicInteger();
 
+    static {
+        CallerClasses.preload();
+    }
+
     private ClientRuntime(int threads) {
         boolean epoll = Epoll.isAvailable();
         group =
