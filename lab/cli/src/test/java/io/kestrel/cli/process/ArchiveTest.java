@@ -22,6 +22,7 @@ import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.lab.bucket.FaultyBucket;
 import io.kestrel.lab.bucket.FaultyBucket.Trouble;
 import io.kestrel.lab.bucket.TestCredentials;
+import io.kestrel.lab.cli.torture.BugPlanter;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
 import io.kestrel.log.compress.ByteSource;
@@ -366,6 +367,34 @@ class ArchiveTest extends RealProcessTest {
         replica.awaitReady();
         assertThat(replica.output()).contains("Stopped copying from the archive");
         assertThat(logOfEveryNode()).hasSize(200_000);
+    }
+
+    @Test
+    void anEmptyVoterCopiesSegmentsFromTheArchiveIfNoFollowerCanGiveThem() throws IOException {
+        String place = dir.resolve("archive").toString();
+        var network = closedAfterwards(new FaultyNetwork());
+        // Damage would be repaired sooner or later. This lasts, and holds for whichever voter follows.
+        String givesNoFiles = BugPlanter.flagForGivingNoFiles(dir);
+        start(archivingTo(place, options(3))
+                .customise(spec -> behindAProxy(spec, network).plusJvmFlags(givesNoFiles)));
+        committed(client().append(sale("A1", "ada")));
+        fill(200_000);
+        awaitArchived();
+        LocalNode voter = cluster.followers().getFirst();
+
+        FaultyNetwork.Trouble slow = emptyBehindASlowLink(voter, network);
+        await("the segments", () -> voter.output().contains("The copied segments are in the log"));
+        slow.mend();
+
+        voter.awaitReady();
+        assertThat(voter.output())
+                .containsSubsequence(
+                        "Copying the log of n", "Stopped copying from n", "Copying the log of the archive");
+        assertThat(logOfEveryNode()).hasSize(200_001);
+        // It counts again: with another voter dead, nothing is answered without it.
+        cluster.allBut(voter).getFirst().kill();
+        assertThat(client().append(sale("A1", "bo"))).isInstanceOf(AppendResult.Conflict.class);
+        committed(client().append(sale("A2", "bo")));
     }
 
     @Test

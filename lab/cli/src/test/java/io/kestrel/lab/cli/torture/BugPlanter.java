@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,20 +39,33 @@ public final class BugPlanter implements ClassFileTransformer {
 
     private static final AtomicBoolean STALLED = new AtomicBoolean();
 
-    private final Bug bug;
+    /** No {@link Bug}, since it breaks no promise. */
+    private static final Bug.Change GIVES_NO_FILES = new Bug.Replaced("node.copy.FileService", "range", "unreadable");
 
-    private BugPlanter(Bug bug) {
-        this.bug = bug;
+    private final List<Bug.Change> changes;
+
+    private BugPlanter(List<Bug.Change> changes) {
+        this.changes = changes;
     }
 
-    /** The JVM flag that plants it. The jar holds only a manifest, since nodes share this class path. */
+    /** The JVM flag for a voter that lists its files for a copy, and confirms those of others, but fails to send any. */
+    public static String flagForGivingNoFiles(Path folder) throws IOException {
+        return agentIn(folder);
+    }
+
+    /** The JVM flag that plants it. */
     static String flagFor(Bug bug, Path folder) throws IOException {
+        return agentIn(folder) + "=" + bug;
+    }
+
+    /** The jar holds only a manifest, since nodes share this class path. */
+    private static String agentIn(Path folder) throws IOException {
         var manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
         manifest.getMainAttributes().putValue("Premain-Class", BugPlanter.class.getName());
         Path jar = folder.resolve("planter.jar");
         new JarOutputStream(Files.newOutputStream(jar), manifest).close();
-        return "-javaagent:" + jar + "=" + bug;
+        return "-javaagent:" + jar;
     }
 
     /** Fails if the store has changed so that the bug could not be planted, which would look like a blind checker. */
@@ -64,8 +78,8 @@ public final class BugPlanter implements ClassFileTransformer {
         }
     }
 
-    public static void premain(String bug, Instrumentation jvm) {
-        jvm.addTransformer(new BugPlanter(Bug.valueOf(bug)));
+    public static void premain(@Nullable String bug, Instrumentation jvm) {
+        jvm.addTransformer(new BugPlanter(bug == null ? List.of(GIVES_NO_FILES) : Bug.valueOf(bug).changes));
     }
 
     @Override
@@ -73,7 +87,7 @@ public final class BugPlanter implements ClassFileTransformer {
             ClassLoader loader, @Nullable String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
         if (name == null || !name.startsWith("io/kestrel/")) return null;
         byte[] planted = bytes;
-        for (Bug.Change change : bug.changes) {
+        for (Bug.Change change : changes) {
             if (name.replace('/', '.').equals("io.kestrel." + change.type())) {
                 ClassModel type = ClassFile.of().parse(planted);
                 planted = switch (change) {
@@ -112,6 +126,10 @@ public final class BugPlanter implements ClassFileTransformer {
 
     public static CompletableFuture<FreshHead> anyHeadWillDo() {
         return CompletableFuture.completedFuture(new FreshHead(0, 0, Set.of()));
+    }
+
+    public static byte[] unreadable() throws IOException {
+        throw new IOException("its files cannot be read");
     }
 
     public static void stallOnce() throws InterruptedException {
