@@ -169,3 +169,8 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - On a volume whose blocks were mostly reserved, a half-empty disk counted as nearly full. So nodes compressed their logs in mid-rush, at a quarter of a core each, and the alert for a filling disk would have fired. Found in a profile of `onsale`. `DiskForecastTest.blocksThatAreReservedForOthersDoNotMakeAHalfEmptyDiskLookFull`
 - Nodes crashed with corrupt native memory. zstd-jni could take some of its functions from RocksDB's library, whose contexts are 16 bytes larger, and then [wrote past the end of each](native-crash.md). `CompressedFileTest.zstdWorksWithoutTheNamesThatRocksDbExportsToo`
 - A leader that restarted within its process could stop for good, because a retried barrier reached JRaft after it had shut down, and JRaft then throws a `NullPointerException`. The proposal now fails. `FailoverTest.aLeaderThatHasStoppedFailsWhatIsStillProposed`
+- In the simulation, commits paused for 2,048 ms (seed 1041). A candidate's status says that it wants no leader, so a sick former leader took it for one that could not win, stood against it, and won. `PreVoteTest.andGoesOnWaitingWhileThatOneStandsButNotIfItHasALeader`, `HealthyMajorityTest.twoOfFiveThatWereOnceTooSlow`
+- With that fixed, seed 1331 still paused for 2,002 ms: two sick leaders in a row each had 0.9 s, which left no time for a slow election. `FitnessScenariosTest.aSecondSickLeaderInARowGivesWaySooner`
+- With seed 3865, two voters that could not hear each other stood at the same moment three times in a row, and split the votes for over 2.6 s. They now go by their ids. `PreVoteTest.ofTwoThatCannotHearEachOtherTheLowerIdStandsFirst`
+- The fault run's own process hung, with every carrier of its virtual threads [pinned in loading classes](fault-runs.md#a-hang-in-loading-classes). It and the Java client now load theirs first. `CallerClassesTest`
+- After a replacement had failed, the fault run discarded the old voter and went on striking, so that a majority could be out and no log was left to judge by. It now keeps both machines, ends the faults, and judges the round. With nodes that refuse every change of members, a round judged all 71,063 events; the machine that is no member also breaks `LOGS_ARE_IDENTICAL`. No test keeps this.

@@ -52,10 +52,31 @@ nearly all ended by a real stall, and the replacement again missed its time. Six
 One leader then stayed for 56 s, but the newcomer had not copied 302 MB after 47 s. The run gave up the replacement, discarded the old voter, and **the cluster did not heal**.
 The simulation does not reproduce that yet. Doubling the patience after each such resignation is the next thing to try. Why starved nodes commit nothing for 0.9 s was not measured.
 
-**Still late.** A wider run of `HealthyMajorityTest` (seeds 1000 to 1059) found one pause over two seconds, with seed 1041: the leader of five drops large packets, the first candidate's disk is stalled,
+**Still late** at that time, and [fixed since](#two-faults-among-five). A wider run of `HealthyMajorityTest` (seeds 1000 to 1059) found one pause over two seconds, with seed 1041: the leader of five drops large packets, the first candidate's disk is stalled,
 and the old leader wins again. The pause is 2,048 ms, and was 2,325 ms before this rule.
 
 **Not chosen.** Doubling the patience for a stall, or staying for the whole penalty, would keep a leader that is really broken for minutes after a healthy majority has formed without it.
+
+### Two faults among five
+
+A sweep of `HealthyMajorityTest`'s scenarios that prints the longest pauses, and does not stop at the first, showed three causes. None touches who may vote or win; each changes only when a voter stands or gives way.
+
+- **A candidate looked as if it could not win** (seed 1041). Its status says that it wants no leader, and the others hear of its candidacy only once its vote is on disk. In that gap the sick former leader
+  stopped waiting for it, stood for a higher term, and won with its longer log. A voter with no leader now counts as supporting itself.
+- **Two full waits leave no slack** (seed 1331). Two sick leaders in a row took 0.95 s and 0.92 s, and one head start in an election takes 0.15 s. A leader that has been stalled since its election now gives way
+  1.65 s into the whole pause, but has at least one timeout. It has the full 0.9 s after a short pause, as after a kill, and after one that has passed two seconds already.
+  A shorter wait for every leader would be simpler, but starved leaders [give way too readily](#giving-way-in-vain) as it is. That was not measured.
+- **Nothing broke a tie between two voters that cannot hear each other** (seed 3865). Both stood at once, the other two split their votes, and all timers ran out together again. Each now waits
+  a tenth of a timeout for every voter with a lower id that has not answered. So a failover beside a silent voter with a lower id takes 60 ms longer. A random wait would only make a repeat unlikely.
+
+| Build | Scenarios | Seeds | Pauses of 2 s or more | Longest |
+|---|---|--:|--:|--:|
+| Before | All | 400 | 12 | 2,050 ms |
+| With the first change | All | 400 | 2 | 2,002 ms |
+| With the second too | The 52 worst pairs, struck together | 2,000 | 1 | Over 2,600 ms |
+| With all three | The 52 worst pairs, struck together | 4,000 | 0 | 1,848 ms |
+
+Those pairs are any fault of the leader, with dropped large packets, a stuck sequencer, a stalled disk or cut links at a follower. The simulation's disks sync within 2 ms, and its links take 1 ms, so a real cluster has less slack.
 
 ## The simulation
 

@@ -29,10 +29,26 @@ Each round had 8 cores to itself.
 | `7ad76052` | 663124902 | `--rate 3000` | 294,434 | Passed |
 | `7ad76052` | 1018283123 | `--rate 5000` | 1,218,278 | Passed |
 
-**1044738700 hung in the run's own process,** before its first fault, with every node ready. A virtual thread held the lock of a jar and waited for a carrier, while all eight carriers were pinned in loading classes. Nothing was changed for this.
+**1044738700 hung in the run's own process,** before its first fault, with every node ready. All eight carriers of its virtual threads were pinned in loading classes. It has been [fixed since](#a-hang-in-loading-classes).
 
 **739940225 passed by a second.** The load average was 66, and the store committed about 500 appends a second. After a wipe every node was ready within 35 s, but it took 119 s of the 120 allowed
 until the run had got one append through each. The first rounds at 3,000 a second committed under 1,000 a second, and the store refused much of the rest.
+
+### A hang in loading classes
+
+The thread dump of seed 1044738700 shows a cycle, all of it within JDK 25.0.3:
+
+1. A client's event loop was reading a class from a jar. It held the jar's monitor, and waited for the monitor of the JDK's list of cleaners.
+2. That monitor was free, but had been passed to a virtual thread that was opening a socket. It was ready to run, and waited for a carrier.
+3. All eight carriers were held by virtual threads that were loading or initialising classes, and so could not be unmounted. Each waited, directly or not, for the jar.
+
+Our first reading, that a virtual thread held the jar's lock, was wrong. Nor is it a cycle of class initialisers: a search of our bytecode found none in the model, the protocol or the client.
+
+The run now loads its own classes and those of its clients' libraries before it starts a virtual thread (`ClassPreloader`). More carriers would only have made the hang rarer.
+That took 2.5 s on 8 cores. In a round of that seed, which passed, the flight recorder then showed virtual threads loading from jars only the S3 library, which the run calls once the load has ended.
+
+The same could happen to an application, since the first calls of the Java client loaded 30 classes on their caller's thread. The client now loads those as its first runtime starts,
+and `CallerClassesTest` holds it to that. The hang itself was not reproduced, before or after.
 
 ### Crashes in native code
 

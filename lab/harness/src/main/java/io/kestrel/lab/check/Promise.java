@@ -48,6 +48,7 @@ public enum Promise {
     HEALTHY_MAJORITY_SERVES(12, "beside a healthy majority, commits pause for two seconds at most"),
     ARCHIVE_CATCHES_UP(0, "once the bucket works, the archive reaches the end of the log with no operator"),
     ARCHIVE_IS_THE_LOG(0, "the archive reads back as the committed log, and never held anything else"),
+    ARCHIVED_INDEX_RESTORES(0, "a restore takes an index from the archive, unless the run damaged every checkpoint"),
     /** Not a promise of the store, but of the run: without it a pass would mean nothing. */
     THE_RUN_HAD_TEETH(
             -1,

@@ -10,6 +10,7 @@ import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.lab.torture.machine.Wound;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,7 @@ final class Damage {
     private final HistoryWriter history;
     private final Dice dice;
     private final Map<Wound, Machine> awaitingRepair = new LinkedHashMap<>();
+    private final Set<ArchiveCheck.IndexFile> damagedIndexFiles = new HashSet<>();
 
     Damage(HistoryWriter history, Dice dice) {
         this.history = history;
@@ -68,6 +70,11 @@ final class Damage {
         return new Strike(List.of(victim), wounds.toString(), !wounds.isEmpty(), () -> {});
     }
 
+    /** Also those that have been repaired since. */
+    Set<ArchiveCheck.IndexFile> damagedIndexFiles() {
+        return Set.copyOf(damagedIndexFiles);
+    }
+
     boolean isOutstanding() {
         return !awaitingRepair.isEmpty();
     }
@@ -96,7 +103,7 @@ final class Damage {
                 victims.stream().map(victim -> victim.node().output().length()).toList();
         Strike strike = woundColdEvents(victims);
         Machine first = victims.getFirst();
-        Wound.inIndex(first.node().dataDir(), dice).ifPresent(wound -> awaitingRepair.put(wound, first));
+        Wound.inIndex(first.node().dataDir(), dice).ifPresent(wound -> note(wound, first, new ArrayList<>()));
         Set<Machine> damaged = awaitingRepair.entrySet().stream()
                 .filter(entry -> entry.getKey().cure() == Wound.Cure.RESTORE)
                 .map(Map.Entry::getValue)
@@ -118,6 +125,9 @@ final class Damage {
 
     private void note(Wound wound, Machine victim, List<Wound> wounds) {
         wounds.add(wound);
+        if (wound.file().startsWith(victim.node().dataDir().resolve("index")))
+            damagedIndexFiles.add(new ArchiveCheck.IndexFile(
+                    victim.id(), String.valueOf(wound.file().getFileName())));
         if (wound.cure() != Wound.Cure.UNKNOWN) awaitingRepair.put(wound, victim);
     }
 }

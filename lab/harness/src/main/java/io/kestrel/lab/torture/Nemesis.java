@@ -37,6 +37,7 @@ final class Nemesis {
     private final CopyEpisodes copies;
     private final Edition edition;
     private boolean healed = true;
+    private boolean replacementFailed;
     private int hits;
     private int misses;
 
@@ -65,7 +66,7 @@ final class Nemesis {
         this.edition = edition;
     }
 
-    /** Returns whether the cluster is whole again at the end. It stops early if the cluster does not heal. */
+    /** Returns whether the cluster is whole again at the end. It stops early if it does not heal, or a replacement fails. */
     boolean rage(Duration length) {
         long end = System.nanoTime() + length.toNanos();
         do {
@@ -87,6 +88,7 @@ final class Nemesis {
                 case POWER_LOSS_WHILE_COMPRESSING -> new CompressionEpisodes(rig, machines, dice).powerFails(episode);
                 default -> play(fault, episode);
             }
+            if (replacementFailed) return false;
             healed = false;
             // Now and then the next faults strike a cluster that is still recovering.
             boolean hurry = !choice.anyDiskIsHarmed()
@@ -129,6 +131,15 @@ final class Nemesis {
 
     Optional<String> hashOfTheLog() {
         return rig.leader().flatMap(operator::hashOfTheLog);
+    }
+
+    Set<ArchiveCheck.IndexFile> damagedIndexFiles() {
+        return damage.damagedIndexFiles();
+    }
+
+    /** Then the round has failed and the faults have ended, but nothing says that the cluster has stopped serving. */
+    boolean replacementFailed() {
+        return replacementFailed;
     }
 
     /** To be called while no client reads. */
@@ -281,6 +292,15 @@ final class Nemesis {
                         .orElse(""));
         episode.heal(
                 episode.add(Fault.MEMBERSHIP_CHANGE, new Strike(List.of(leaving, joining), "", replaced, () -> {})));
+        if (!replaced) {
+            // Either machine may be a voter now, or become one. So neither can be discarded, and no further fault could
+            // be
+            // kept to a minority.
+            replacementFailed = true;
+            rig.votersAndReplicas().forEach(Machine::start);
+            narrator.accept("  THE REPLACEMENT FAILED; " + leaving + " and " + joining + " both stay");
+            return;
+        }
         // Clients keep asking the removed node for a while, and what it answers must still be right.
         dice.pause(500, 2_000);
         workload.remove(leaving.id());

@@ -48,6 +48,7 @@ public final class Torture {
      */
     public static Verdict run(TortureOptions options, int appendsBeforeFaults, Consumer<String> progress)
             throws IOException {
+        ClassPreloader.run();
         var total = new Verdict();
         long rounds = Math.ceilDiv(options.length().toMillis(), LONGEST_ROUND.toMillis());
         for (int i = 0; i < rounds && total.passed(); i++) {
@@ -73,6 +74,7 @@ public final class Torture {
     /** Drives and checks a cluster that others started and others break. Nobody else may append to it meanwhile. */
     public static Verdict runAgainst(List<Target> targets, TortureOptions options, Consumer<String> progress)
             throws IOException {
+        ClassPreloader.run();
         TortureOptions round = options.forRound(options.seed(), options.length());
         Folders.delete(round.folder());
         var dice = RoundDice.of(round.seed());
@@ -126,7 +128,8 @@ public final class Torture {
                     && nemesis.swapASegment(dice.swappedSegment())
                     && nemesis.forkALog(dice.forkedLog());
 
-            Duration patience = whole ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
+            boolean mayServe = whole || nemesis.replacementFailed();
+            Duration patience = mayServe ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
             narrator.accept("settling every call");
             workload.settle(patience);
             narrator.accept(workload.offered().describe());
@@ -134,7 +137,8 @@ public final class Torture {
             if (whole) nemesis.damageUnread();
             narrator.accept("reading every node's log");
             workload.recordLogs(patience);
-            if (whole && bucket != null) bucket.check(nemesis::hashOfTheLog, history, narrator);
+            if (mayServe && bucket != null)
+                bucket.check(nemesis::hashOfTheLog, nemesis.damagedIndexFiles(), history, narrator);
 
             if (whole) nemesis.wipeAMajority();
             if (whole) nemesis.acceptALoss();

@@ -30,6 +30,7 @@ class CheckerTest {
             Promise.WIPED_MAJORITY_STOPS,
             Promise.ARCHIVE_CATCHES_UP,
             Promise.ARCHIVE_IS_THE_LOG,
+            Promise.ARCHIVED_INDEX_RESTORES,
             Promise.SUBSCRIBERS_KEEP_UP);
 
     record Lie(Promise breaks, String name, Consumer<Script> told) {
