@@ -128,6 +128,7 @@ public final class BugPlanter implements ClassFileTransformer {
         return CompletableFuture.completedFuture(new FreshHead(0, 0, Set.of()));
     }
 
+    @SuppressWarnings("DoNotCallSuggester")
     public static byte[] unreadable() throws IOException {
         throw new IOException("its files cannot be read");
     }
