@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.encoding.Hashing;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -166,6 +168,49 @@ class SavedTagFilterTest {
         index.close(false);
 
         assertThat(shop.restartFindsTheFilter()).isFalse();
+    }
+
+    /** Bits that were left from the file that was not believed would keep some hashes out of the new one. */
+    @Test
+    void aFileThatIsMadeAnewOwesNothingToTheOldOne() throws IOException {
+        IndexOptions crowded = OPTIONS.withMostTagFilterBytes(1600);
+        try (EventIndex index = shop.open(crowded)) {
+            for (int flush = 0; flush < 190; flush++) shop.sell(index);
+        }
+        Files.write(file(), Arrays.copyOf(saved(), saved().length - 1));
+
+        assertThat(shop.findsTheFilter(shop.open(crowded))).isFalse();
+        assertThat(shop.findsTheFilter(shop.open(crowded))).isTrue();
+    }
+
+    @Test
+    void aFlushThatIsTriedAgainIsSavedOnce() throws IOException {
+        EventIndex index = shop.open(OPTIONS);
+        shop.add(index);
+        Consumer<List<String>> failing = _ -> {
+            throw new UncheckedIOException(new IOException("simulated"));
+        };
+        index.flusher().flushOne(random, failing);
+        byte[] once = saved();
+        index.flusher().flushOne(random, failing);
+        assertThat(index.flusher().flushOne(random)).isTrue();
+        index.close(false);
+
+        assertThat(saved()).isEqualTo(once);
+        assertThat(shop.restartFindsTheFilter()).isTrue();
+    }
+
+    /** The file's header would give away only a change to the hash of a name as long as its probe. */
+    @Test
+    void theHashOfANameOfAnyLengthIsThatOfTheSavedFiles() {
+        byte[] name = new byte[300];
+        random.nextBytes(name);
+        long all = 0;
+        for (int length = 0; length <= name.length; length++) all = 31 * all + Hashing.of(7, name, 0, length);
+
+        assertThat(all)
+                .as("another hash needs another format in TermFilterLog.PROBE")
+                .isEqualTo(-5022839371268421145L);
     }
 
     @Test

@@ -35,6 +35,9 @@ public final class TermBloomFilter {
     private long seed = new Random().nextLong();
 
     private boolean logIsOpened;
+    /** A flush may be tried again for hours, and the log never shrinks. */
+    private @Nullable ChainHead writtenAhead;
+
     private long terms;
     private byte[] unreadFrom = {Name.TAG};
 
@@ -69,7 +72,8 @@ public final class TermBloomFilter {
     public void writeAhead(NameTable names, ChainHead head) {
         openLog();
         long[] filter = words;
-        if (log == null || filter.length == 0) return;
+        if (log == null || filter.length == 0 || head.equals(writtenAhead)) return;
+        writtenAhead = head;
         for (int number = 0; number < names.size(); number++) {
             long hash = names.hash(seed, number);
             if (!has(filter, hash)) log.add(hash);
