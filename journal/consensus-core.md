@@ -75,8 +75,13 @@ A sweep of `HealthyMajorityTest`'s scenarios that prints the longest pauses, and
 | With the first change | All | 400 | 2 | 2,002 ms |
 | With the second too | The 52 worst pairs, struck together | 2,000 | 1 | Over 2,600 ms |
 | With all three | The 52 worst pairs, struck together | 4,000 | 0 | 1,848 ms |
+| With all three | All | 1,000 | 0 | 1,833 ms |
 
 Those pairs are any fault of the leader, with dropped large packets, a stuck sequencer, a stalled disk or cut links at a follower. The simulation's disks sync within 2 ms, and its links take 1 ms, so a real cluster has less slack.
+
+With all three, 4,000 further seeds of `RandomFaultsTest` found nothing. Of 301 mutants of `PreVote`, `StepDownPolicy` and `VoterCore`, 12 survived. One showed a missing test, which was added. Eight change a bound
+where equality does not matter, and three are in `forBeingUnfit`, which did not change. On real processes, `torture --edition v2 --secure --rate 10000 --seed 965919537` ran once on 8 cores.
+It healed after every fault, and as before broke `ANSWERED_IN_TIME` alone, with 229 of 5.2 million answers.
 
 ## The simulation
 

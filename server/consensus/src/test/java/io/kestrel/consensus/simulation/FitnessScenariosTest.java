@@ -131,6 +131,11 @@ class FitnessScenariosTest {
         assertThat(termOfAStalledLeaderAfter(Machine::kill, 3000)).isBetween(900L, 950L);
     }
 
+    @Test
+    void andNeverBeforeItHasHadOneTimeout() {
+        assertThat(termOfAStalledLeaderAfter(Machine::kill, 1100)).isBetween(600L, 650L);
+    }
+
     /** In milliseconds, among five voters. */
     private static long termOfAStalledLeaderAfter(Consumer<Machine> fault, long cutOffMillis) {
         var five = SimulatedCluster.of(1, 5);
