@@ -54,6 +54,32 @@ in the last period. None was then lost, but 288 new calls were refused after ano
 **Where it misses.** Bystanders' p99 in a first storm is 4 to 28 times the calm one, against a target of 2. In `storm-plain` the whole excess is in the first 200 ms, and little of it in the client's queue, so we suspect
 cold code. There the waves did better: 51 ms against 167, and all answered in 2.0 s against 2.6 (small, a quarter size, neither rehearsed). With limits, `storm` is answered in 0.38 s where it took 0.86.
 
+## A stumble is not an overload
+
+On separate machines, at 36,000 appends a second, one first rush had 2,231 calls refused unsent. No buyer had yet waited
+2 s of the 30 allowed. Two runs at 60,000 lost about 6,900 each in the same way.
+
+The client called a queue too long if it held two seconds of work, and it measured work by the last half second. While a
+cluster stumbles, that is next to nothing, so any queue was too long. It now measures by the most that it was served
+lately, which it forgets with a half-life of about five seconds. In a real overload the two rates are the same, so that is
+found as soon as before. A cluster that stays slow is called overloaded some seconds later.
+
+## A decision's read waits for every earlier write
+
+No read goes back behind what its client has seen. The leader answers an append before a follower can serve it, so we
+supposed that a busy client's next read often waits at the follower, and then takes the detour through the read pool. A
+decision does not need that, since its condition guards it. We built a table of each tag's last own write, so that a
+decision waits only for writes that it could match. [The code](paths/own-writes) is kept.
+
+| `onsale --warm-up 30 --seconds 12 --no-floor`, alternately | As it is | Only its own tags |
+|---|---|---|
+| Full size, on a machine with other work: µs an append | 152, 150 | 167, 150 |
+| The worst group's p99 (ms) | 162, 52 | 39, 71 |
+| `--scale 0.2`, three machines of 8 cores: the worst p99 | 196, 228; 16, 77; 93, 117 | 767, 217, 293; 23, 18, 195; 96, 75, 201 |
+
+It showed no gain, and was not kept. *Wrong guess:* that the wait is a large part of the tail. A follower's read pool takes
+only a tenth of a core in calm seconds.
+
 ## Garbage
 
 Bytes an append in `onsale --scale 0.1`, by async-profiler, without the benchmark's own:

@@ -52,6 +52,7 @@ public final class ConcurrencyLimit {
 
     // The period so far, and those before it.
     private int served;
+    private int mostServedLately;
     private int waitingBefore;
     private int growingPeriods;
     private long calmPeriods = PERIODS_OF_GRACE;
@@ -152,7 +153,10 @@ public final class ConcurrencyLimit {
     private void watchForOverload() {
         boolean grew = served > 0 && waiting.size() > waitingBefore;
         growingPeriods = grew || growingPeriods < 0 ? growingPeriods + 1 : 0;
-        boolean tooLong = growingPeriods >= GROWING_PERIODS && waiting.size() > BEARABLE_PERIODS_OF_WORK * served;
+        // Measured by what is served while the cluster stumbles, the shortest queue would look endless.
+        mostServedLately = Math.max(served, mostServedLately - mostServedLately / PERIODS_OF_GRACE - 1);
+        boolean tooLong =
+                growingPeriods >= GROWING_PERIODS && waiting.size() > BEARABLE_PERIODS_OF_WORK * mostServedLately;
         overloaded = tooLong || refusedLately;
         calmPeriods = overloaded ? 0 : calmPeriods + 1;
         refusedLately = false;

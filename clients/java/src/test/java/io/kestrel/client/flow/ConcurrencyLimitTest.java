@@ -166,6 +166,33 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void aBacklogThatTheClusterWouldSoonClearAtItsUsualRateIsNotRefusedWhileItStumbles() {
+        congest();
+        run(CAPACITY, 20);
+
+        for (int review = 0; review < 25; review++) {
+            offer(CAPACITY / 2);
+            answerOne();
+        }
+
+        assertThat(run(CAPACITY / 2, 50)).isZero();
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void aClusterThatStaysSlowIsOverloadedBeforeAnyCallRunsOutOfTime() {
+        congest();
+        run(CAPACITY, 20);
+
+        for (int review = 0; review < 50; review++) {
+            offer(CAPACITY / 2);
+            answerOne();
+        }
+
+        assertThat(refused).isPositive();
+    }
+
+    @Test
     void aNewLeaderMayServeHalfTheLoadForAFewSeconds() {
         congest();
         limit.onNewLeader();
@@ -293,6 +320,12 @@ class ConcurrencyLimitTest {
         }
         limit.reviewIfDue();
         return answered.size();
+    }
+
+    private void answerOne() {
+        limit.onAnswer(true, 500 * MILLI);
+        sent.remove(0).end();
+        pass(100);
     }
 
     private void pass(int millis) {
