@@ -5,6 +5,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -58,9 +59,18 @@ public final class ArchiveReader {
      * @throws IOException if the store fails, which says nothing against the archive
      */
     public @Nullable Batch next() throws IOException {
+        while (nextRecord() instanceof LogRecord record) {
+            if (record.batch() instanceof Batch batch) return batch;
+        }
+        return null;
+    }
+
+    /** Like {@link #next}, but it also gives the entries that do not extend the chain. */
+    @Nullable
+    LogRecord nextRecord() throws IOException {
         while (nextSegment() instanceof ArchivedSegment segment) {
             try {
-                if (readRecord(segment) instanceof Batch batch) return batch;
+                if (readRecord(segment) instanceof LogRecord record) return record;
             } catch (NoSuchFileException supersededMeanwhile) {
                 ahead.clear();
                 records = null;
@@ -86,8 +96,8 @@ public final class ArchiveReader {
         return ahead.peekFirst();
     }
 
-    /** Null unless the record is a batch that extends what has been read. */
-    private @Nullable Batch readRecord(ArchivedSegment segment) throws IOException {
+    /** Null if that record has been read before, in another segment. */
+    private @Nullable LogRecord readRecord(ArchivedSegment segment) throws IOException {
         InputStream in = records;
         if (in == null) {
             in = Prefetcher.stream(log.open(segment), segment.bytes());
@@ -114,7 +124,7 @@ public final class ArchiveReader {
         if (!follows) throw new MalformedBatchException("it does not continue the events before it");
         reached = header.fingerprint();
         listingsWithoutProgress = 0;
-        return batch;
+        return new LogRecord(header, payload, batch);
     }
 
     private static byte[] readFully(InputStream in, int length) throws IOException {

@@ -94,7 +94,7 @@ public final class ArchivedLog {
     }
 
     /** 0 if no end has been marked. */
-    long markedEnd() throws IOException {
+    public long markedEnd() throws IOException {
         List<Long> marks = marks();
         return marks.isEmpty() ? 0 : marks.getLast();
     }

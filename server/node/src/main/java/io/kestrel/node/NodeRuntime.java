@@ -89,7 +89,10 @@ final class NodeRuntime implements AutoCloseable {
         boolean trusted = cause instanceof Restart.NewHistory(HistoryChange change)
                 && Consensus.changeHistory(change, config.consensus(), log, network);
         Resync resync = resyncBy(restart);
-        healing = own(new Healing(config, log, network, incidents, resync));
+        ArchiveOptions archiving = config.archive();
+        ObjectStore archive =
+                archiving == null ? null : own(archiving.location().open());
+        healing = own(new Healing(config, log, network, archive, incidents, resync));
         consensus = own(healing.onceReadable(() -> follows
                 ? new ReadReplica(config, log, network, incidents, resync)
                 : ordering.open(config.consensus(), log, network, config.onFatal())));
@@ -129,12 +132,9 @@ final class NodeRuntime implements AutoCloseable {
                 ? () -> false
                 : own(new FileService(config.folder(), state, consensus, network, config.onFatal()))::isGivingSegments;
         DiskUpkeep disk = own(new DiskUpkeep(config, state, consensus, beingCopied));
-        ObjectStore archive = null;
-        Archiver archiver = null;
-        if (config.archive() instanceof ArchiveOptions options) {
-            archive = own(options.location().open());
-            if (!follows) archiver = own(new Archiver(config, options, archive, state, consensus, readIndex));
-        }
+        Archiver archiver = archiving == null || archive == null || follows
+                ? null
+                : own(new Archiver(config, archiving, archive, state, consensus, readIndex));
         FileCatchUp fileCatchUp = own(new FileCatchUp(
                 config,
                 state,

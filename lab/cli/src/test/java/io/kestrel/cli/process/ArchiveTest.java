@@ -40,6 +40,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -278,6 +279,73 @@ class ArchiveTest extends RealProcessTest {
     }
 
     @Test
+    void anArchiveThatHasVanishedIsReportedAndNotBegunAgainUnasked() throws IOException {
+        Path place = dir.resolve("archive");
+        start(archivingTo(place.toString(), options(1)));
+        LocalNode node = cluster.leader();
+        Path note = node.dataDir().resolve("archive-seen");
+        fill(100);
+        await("the archive to be noted", () -> Files.exists(note));
+        awaitArchived();
+        node.stop();
+
+        // As when a share is not mounted: first the folder lies within it, and then it is the mount point.
+        Path share = Files.move(place, dir.resolve("share"));
+        node.start();
+        awaitWarning(node, "There is no such folder");
+        assertThat(place).doesNotExist();
+        Files.createDirectory(place);
+        fill(100);
+        awaitWarning(node, "was there, and is gone");
+        assertThat(metric("kestrel_archive_failing")).isEqualTo(1);
+        assertThat(place).isEmptyDirectory();
+
+        Files.move(share, place, StandardCopyOption.ATOMIC_MOVE);
+        awaitArchived();
+        await("the warning to go", () -> warningsOf(node).equals("[]"));
+
+        // Lost for good, under a node that runs.
+        Files.move(place, share);
+        Files.createDirectories(place);
+        fill(100);
+        awaitWarning(node, "delete " + note);
+        Files.delete(note);
+        awaitArchived();
+        assertThat(restore(place.toString(), "restored", "--nodes", "1")
+                        .get("head")
+                        .asInt())
+                .isEqualTo(300);
+    }
+
+    @Test
+    void aSegmentThatIsLostOnEveryVoterIsRepairedOnceTheArchiveAnswers() throws IOException {
+        FaultyBucket bucket = faultyBucket();
+        start(archivingTo(bucket.location(), options(3)));
+        fill(20_000);
+        awaitArchived();
+        List<StoredEvent> log = logOfEveryNode();
+        bucket.suffer(Trouble.STALLS, 100);
+        for (LocalNode node : cluster.nodes()) node.stop();
+        for (LocalNode node : cluster.nodes()) {
+            List<Path> segments = filesIn(node.dataDir().resolve("log"), ".log");
+            Path second = segments.stream().sorted().toList().get(1);
+            Files.write(second, new byte[(int) Files.size(second)]);
+            node.start();
+        }
+        for (LocalNode node : cluster.nodes())
+            await("the archive to be given up", () -> node.output().contains("archive: It answers too slowly"));
+
+        bucket.heal();
+
+        await(
+                "a repair",
+                () -> cluster.nodes().stream().anyMatch(node -> node.output().contains("from the archive. The old")));
+        cluster.awaitReady();
+        assertThat(logOfEveryNode()).isEqualTo(log);
+        kestrel("verify").succeeded();
+    }
+
+    @Test
     void aCopyOfAnArchiveThatLacksItsLastSegmentsIsNotTakenForWhole() throws IOException {
         Path place = dir.resolve("archive");
         start(archivingTo(place.toString(), options(1)));
@@ -459,6 +527,13 @@ class ArchiveTest extends RealProcessTest {
     }
 
     private static ClusterOptions archivingTo(String place, ClusterOptions options) {
+        if (ArchiveLocation.parse(place) instanceof ArchiveLocation.Folder(Path folder)) {
+            try {
+                Files.createDirectories(folder);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
         return options.customise(spec -> spec.plusJvmFlags(TestCredentials.jvmFlags())
                 .plusArguments("--archive", place, "--archive-interval-ms", "200", "--archive-checkpoint-seconds", "1")
                 .plusArguments("--segment-mib", "1", "--index-memory-mib", "1"));

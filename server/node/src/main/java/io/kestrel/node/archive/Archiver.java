@@ -22,6 +22,7 @@ import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,7 @@ public final class Archiver implements AutoCloseable {
     private final Consensus consensus;
     private final ReadIndex readIndex;
     private final ArchiveHealth health;
+    private final ArchivePresence presence;
     private final UploadDuty duty;
     private final CheckpointUploader checkpoints;
     private final Loop loop;
@@ -74,6 +76,7 @@ public final class Archiver implements AutoCloseable {
         this.consensus = consensus;
         this.readIndex = readIndex;
         health = new ArchiveHealth(options, config.clock(), state.applied()::head);
+        presence = new ArchivePresence(config.folder(), options.location());
         duty = new UploadDuty(options.interval());
         checkpoints = new CheckpointUploader(config, options, state, health, () -> archive);
         loop = new Loop("archiver", this::turn, error -> health.onFailure(ArchiveHealth.Part.LOG, error));
@@ -104,6 +107,7 @@ public final class Archiver implements AutoCloseable {
             return intervalNanos / 10;
         }
         try {
+            presence.requireFolder();
             catchUp(uploaderFor(history));
             health.onSuccess(ArchiveHealth.Part.LOG);
         } catch (IOException | RuntimeException failure) {
@@ -135,7 +139,7 @@ public final class Archiver implements AutoCloseable {
     /** Uploads what was committed when it began, if that falls to this voter. With nothing new, it does not even list. */
     private void catchUp(LogUploader log) throws IOException {
         long committed = consensus.durableIndex();
-        Fingerprint reached = end == null || end.index() < committed ? log.findEnd() : end;
+        Fingerprint reached = end == null || end.index() < committed ? findEnd(log) : end;
         long found = reached.index();
         while (true) {
             report(reached.chain());
@@ -144,14 +148,23 @@ public final class Archiver implements AutoCloseable {
             if (!health.uploads() || reached.index() >= committed) break;
             ArchivedSegment stored = log.uploadNext(committed);
             duty.onUploaded(stored.last().index());
-            Fingerprint listed = log.findEnd();
+            Fingerprint listed = findEnd(log);
             if (listed.index() < stored.last().index())
                 throw new IOException("it does not list a segment that it has just accepted");
             reached = listed;
         }
-        if (reached.index() > found) log.markEnd();
+        if (reached.index() > found) {
+            log.markEnd();
+            presence.require(Objects.requireNonNull(archive), reached);
+        }
         if (reached.index() > consensus.durableIndex()) requireNotAheadOfTheCluster(reached.chain());
         end = reached;
+    }
+
+    private Fingerprint findEnd(LogUploader log) throws IOException {
+        Fingerprint found = log.findEnd();
+        presence.require(Objects.requireNonNull(archive), found);
+        return found;
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -55,7 +56,13 @@ public final class Healing implements AutoCloseable {
     private volatile @Nullable Watchers watchers;
     private volatile boolean stopping;
 
-    public Healing(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Resync resync) {
+    public Healing(
+            NodeConfig config,
+            SegmentLog log,
+            PeerNetwork network,
+            @Nullable ObjectStore archive,
+            Incidents incidents,
+            Resync resync) {
         this.config = config;
         this.log = log;
         this.incidents = incidents;
@@ -64,7 +71,9 @@ public final class Healing implements AutoCloseable {
         // by it.
         BooleanSupplier apart = new RestoreMark(config.folder())::exists;
         voters = new RepairPeers(config.id(), network, config.consensus().voters(), apart);
-        repairer = new LogRepairer(log.repair(), voters, incidents, this::durableIndex, resync);
+        RepairArchive lastResort =
+                archive == null ? null : new RepairArchive(config, archive, incidents, () -> stopping);
+        repairer = new LogRepairer(log.repair(), voters, lastResort, incidents, this::durableIndex, resync);
         repairService = new RepairService(log, this::reportOn, apart);
         repairService.serveOn(network);
         var mending = new Loop("log-repair", repairer::turn, config.onFatal());
@@ -172,7 +181,7 @@ public final class Healing implements AutoCloseable {
             if (stopping || !(watchers instanceof Watchers started)) throw Unavailable.notReady();
             var throttle = new ReadThrottle(() -> VERIFY_BYTES_PER_SECOND, 0, () -> stopping);
             List<String> found = started.scrubber().pass(throttle);
-            boolean whole = repairer.mendAll();
+            boolean whole = repairer.mendAll(true);
             Fingerprint agreed = started.chain().agreeNow();
             ChainHead head = agreed == null ? log.head() : agreed.chain();
             List<String> problems = Stream.ofNullable(waitingFor(agreed != null))

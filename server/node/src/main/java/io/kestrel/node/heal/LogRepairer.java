@@ -1,6 +1,5 @@
 package io.kestrel.node.heal;
 
-import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.repair.LogRepair;
@@ -12,23 +11,38 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Fills the log's holes from other voters as soon as anyone meets them, and keeps trying until it can. */
+/**
+ * Fills the log's holes from other voters as soon as anyone meets them, and keeps trying until it can. Now and then it also asks
+ * the archive for what no voter gives.
+ */
 final class LogRepairer {
     private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long LAST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** The voters get some three seconds first. An attempt may download a whole segment, so it is not made often. */
+    private static final int ATTEMPTS_PER_ARCHIVE_ATTEMPT = 7;
 
     private final LogRepair repair;
     private final RepairPeers voters;
+    private final @Nullable RepairArchive archive;
     private final Incidents incidents;
     private final LongSupplier durableIndex;
     private final Resync resync;
     private volatile long firstUnreadableIndex;
     private long retryNanos = FIRST_RETRY_NANOS;
+    private long failedAttempts;
+    private boolean archiveGaveSome;
     private @Nullable EntryRequest firstUnanswered;
 
-    LogRepairer(LogRepair repair, RepairPeers voters, Incidents incidents, LongSupplier durableIndex, Resync resync) {
+    LogRepairer(
+            LogRepair repair,
+            RepairPeers voters,
+            @Nullable RepairArchive archive,
+            Incidents incidents,
+            LongSupplier durableIndex,
+            Resync resync) {
         this.repair = repair;
         this.voters = voters;
+        this.archive = archive;
         this.incidents = incidents;
         this.durableIndex = durableIndex;
         this.resync = resync;
@@ -40,35 +54,42 @@ final class LogRepairer {
     }
 
     long turn() {
-        if (mendAll()) {
+        if (mendAll((failedAttempts + 1) % ATTEMPTS_PER_ARCHIVE_ATTEMPT == 0)) {
+            failedAttempts = 0;
             retryNanos = FIRST_RETRY_NANOS;
             return repair.damagedSegments().isEmpty() ? Loop.UNTIL_SIGNALLED : Loop.AGAIN;
         }
+        failedAttempts++;
         if (retryNanos == LAST_RETRY_NANOS) giveUpIfNobodyHasIt();
         retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
         return retryNanos;
     }
 
     /** Returns whether all the damage known at the call is gone. */
-    synchronized boolean mendAll() {
+    synchronized boolean mendAll(boolean asksArchive) {
         long unreadable = 0;
         firstUnanswered = null;
         for (long segment : repair.damagedSegments()) {
-            long left = mend(segment);
+            long left = mend(segment, asksArchive);
             if (unreadable == 0) unreadable = left;
         }
         firstUnreadableIndex = unreadable;
         return unreadable == 0;
     }
 
-    private long mend(long segment) {
+    private long mend(long segment, boolean asksArchive) {
         try {
-            LogRepair.Outcome outcome = repair.repair(segment, this::fetch);
+            archiveGaveSome = false;
+            LogRepair.Outcome outcome = repair.repair(
+                    segment, (first, last, anchor) -> fetch(new EntryRequest(first, last, anchor), asksArchive));
             if (outcome.repairedEntries() > 0) {
                 incidents.repairedEntries.addAndGet(outcome.repairedEntries());
                 incidents.report(
-                        "Repaired %d damaged or missing entries of the segment that starts at entry %d from other voters. The old bytes are in log/damaged. Check this node's disk."
-                                .formatted(outcome.repairedEntries(), segment));
+                        "Repaired %d damaged or missing entries of the segment that starts at entry %d from %s. The old bytes are in log/damaged. Check this node's disk."
+                                .formatted(
+                                        outcome.repairedEntries(),
+                                        segment,
+                                        archiveGaveSome ? "the archive" : "other voters"));
             }
             if (outcome.firstUnreadableIndex() != 0) {
                 incidents.report(
@@ -84,9 +105,12 @@ final class LogRepairer {
         }
     }
 
-    private List<LogEntry> fetch(long firstIndex, long lastIndex, Fingerprint anchor) {
-        var request = new EntryRequest(firstIndex, lastIndex, anchor);
+    private List<LogEntry> fetch(EntryRequest request, boolean asksArchive) {
         List<LogEntry> entries = voters.fetch(request);
+        if (entries.isEmpty() && asksArchive && archive != null) {
+            entries = archive.fetch(request);
+            archiveGaveSome |= !entries.isEmpty();
+        }
         if (entries.isEmpty() && firstUnanswered == null) firstUnanswered = request;
         return entries;
     }

@@ -1,0 +1,63 @@
+package io.kestrel.node.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveException;
+import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * Tells an archive that has vanished from one that has yet to begin. A share that is not mounted looks like an empty folder, and
+ * beginning again there would put the archive on this machine's own disk while the status said that all was well. So a voter
+ * notes in its data folder where it has seen the archive of its history. For the archiver's thread.
+ */
+final class ArchivePresence {
+    private final Path note;
+    private final ArchiveLocation location;
+
+    ArchivePresence(Path dataFolder, ArchiveLocation location) {
+        this.note = dataFolder.resolve("archive-seen");
+        this.location = location;
+    }
+
+    /** This is all that protects a voter which has never seen the archive. */
+    void requireFolder() {
+        if (location instanceof ArchiveLocation.Folder(Path folder) && !Files.isDirectory(folder))
+            throw new ArchiveException("There is no such folder. Mount it, or create it if the archive is new.");
+    }
+
+    /**
+     * An archive that lacks only its first segment has no end either, and is to be mended. It still has the mark of its end, which
+     * is why that mark is what counts.
+     *
+     * @param end what a listing has just found
+     * @throws ArchiveException if this voter has seen the archive there, and it is gone
+     */
+    void require(Archive archive, Fingerprint end) throws IOException {
+        byte[] sighting = (archive.history() + " " + location + "\n").getBytes(UTF_8);
+        boolean seenBefore = Files.exists(note) && Arrays.equals(Files.readAllBytes(note), sighting);
+        if (seenBefore && end.index() == 0 && archive.log().markedEnd() == 0) {
+            throw new ArchiveException(
+                    ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
+                                    + "choose another folder or prefix, or delete %s to begin it again.")
+                            .formatted(note));
+        }
+        if (!seenBefore && archive.log().markedEnd() > 0) Disk.unlessFull(() -> save(sighting));
+    }
+
+    /** A note that a crash has torn matches nothing, and is written again. */
+    private void save(byte[] sighting) throws IOException {
+        try (var file = Disk.openForWriting(note)) {
+            file.truncate(0);
+            Disk.write(file, 0, sighting);
+            file.force(true);
+        }
+        Disk.syncDirectory(note.resolveSibling("."));
+    }
+}
