@@ -11,11 +11,20 @@ import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** A segment file that takes no more entries: the entry that it follows, and its last. */
 public record FinishedSegment(Fingerprint before, Fingerprint last) {
+    /** A decision mostly reads events that are seconds or minutes old. */
+    private static final long RECENT_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+    /** A copy passes terabytes through the page cache, and at both of its ends leaves only segments with such entries there. */
+    public static boolean isRecent(Fingerprint entry) {
+        return entry.chain().timestampMillis() > System.currentTimeMillis() - RECENT_MILLIS;
+    }
+
     public Segment segment() {
         return Segment.after(before);
     }
@@ -52,8 +61,7 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
             Disk.write(offsets.truncate(0), 0, scan.toOffsetIndex());
             offsets.force(false);
         }
-        // A node that catches up writes terabytes that nobody is about to read.
-        PageCache.forget(segment().file(directory));
+        if (!isRecent(last)) PageCache.forget(segment().file(directory));
         return true;
     }
 }

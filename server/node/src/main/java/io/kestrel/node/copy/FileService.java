@@ -11,6 +11,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PageCache;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
@@ -200,9 +201,16 @@ public final class FileService implements AutoCloseable {
         try (var channel = FileChannel.open(file)) {
             if (Disk.read(channel, offset, bytes, 0) < length) throw new CopyFailedException("the file is shorter");
             // Terabytes of old events would push the index out of memory.
-            if (isSegment && offset + length == channel.size()) PageCache.forget(file);
+            if (isSegment && offset + length == channel.size() && !isRecent(file)) PageCache.forget(file);
         }
         return bytes;
+    }
+
+    private boolean isRecent(Path segmentFile) {
+        return Segment.named(segmentFile)
+                .flatMap(segment -> state.log().repair().readableFingerprint(segment.firstIndex()))
+                .filter(FinishedSegment::isRecent)
+                .isPresent();
     }
 
     /** Whatever a ready node's index holds is committed, in a log that a majority has backed. */

@@ -43,7 +43,7 @@ public final class CatchUpScenario implements Scenario {
     private static final Chart BEHIND = new Chart("Events that the returning node has yet to index", false);
 
     private static final double MOST_SLOWDOWN = 2;
-    private static final double LONGEST_GAP_MS = 250;
+    private static final double LONGEST_GAP_MS = 100;
     private static final double LEAST_SHARE_OF_PLAIN_COPY = 0.7;
 
     private final OptionalLong behind;
