@@ -23,8 +23,8 @@ final class FileCopier {
     private static final int CHUNK_BYTES = 512 << 10;
     /** Enough to fill a link, and little enough that a commit which shares the link does not queue for long. */
     private static final int CHUNKS_IN_FLIGHT = 4;
-    /** Written back in steps, so that a sync of the log never queues behind a whole file. */
-    private static final int BYTES_PER_SYNC = 8 << 20;
+    /** Whatever else uses the disk queues behind one such step of each file. Larger steps do not copy faster. */
+    private static final int BYTES_PER_SYNC = 1 << 20;
 
     private final FileSource source;
     private final Path folder;
