@@ -46,6 +46,27 @@ The history's id is in every key, so the check that a place is empty may race wi
 A second voter's digest could have been stored beside it. But a restore reads every batch anyway, so it computes the digest itself, which needs no second voter and believes no stored number.
 Checkpoints can then be managed loosely. Two voters may delete a file under each other, and the worst result is that an older checkpoint is used.
 
+## An archive that vanishes
+
+A share that is not mounted looks like a folder that is absent or empty. The uploader took that for a new archive,
+filled the local disk, and reported a lag of seconds.
+
+| Way | Verdict |
+|---|---|
+| Record in the log that there is an archive | A new voter would know too, but it takes a new entry format. |
+| Refuse a folder on the disk of the data | Trials and tests have it there, and the root disk usually is another one. |
+| **Never create the folder** | It covers a first start and a new voter, unless the folder is the mount point. |
+| **A note in each data folder** | It covers mount points and buckets too, once the voter has seen the archive. |
+
+## Repair from the archive
+
+A peer is asked for entries only if it has the *anchor*, a later entry that the damaged log still proves. The names in
+an archive could claim as much, but a repair writes its entries piece by piece, before it can see whether they lead to
+the anchor. So `ArchivedEntries` follows the chain all the way there for each piece, and a whole segment is downloaded
+about four times. Memberships, barriers and terms within the hole rest on checksums and on the hole's length, as they do
+when they come from a peer. One thread makes all repairs, and a voter that returns should not wait behind a bucket. So
+the archive is asked at every seventh attempt, and given up after three silent seconds.
+
 ## Figures
 
 One machine, which others kept busy (a load average of 20 to 40 on 32 cores). Three voters, the load and SeaweedFS shared 8 cores. Each row is `bench onsale --connect … --rate 20000 --scale 0.1 --seconds 30 --warm-up 20`,
