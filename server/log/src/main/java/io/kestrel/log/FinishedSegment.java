@@ -20,11 +20,6 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
     /** A decision mostly reads events that are seconds or minutes old. */
     private static final long RECENT_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
-    /** A copy passes terabytes through the page cache, and at both of its ends leaves only segments with such entries there. */
-    public static boolean isRecent(Fingerprint entry) {
-        return entry.chain().timestampMillis() > System.currentTimeMillis() - RECENT_MILLIS;
-    }
-
     public Segment segment() {
         return Segment.after(before);
     }
@@ -61,7 +56,9 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
             Disk.write(offsets.truncate(0), 0, scan.toOffsetIndex());
             offsets.force(false);
         }
-        if (!isRecent(last)) PageCache.forget(segment().file(directory));
+        // A node that catches up writes terabytes that nobody is about to read.
+        if (last.chain().timestampMillis() < System.currentTimeMillis() - RECENT_MILLIS)
+            PageCache.forget(segment().file(directory));
         return true;
     }
 }

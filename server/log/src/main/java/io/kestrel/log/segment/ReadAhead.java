@@ -1,38 +1,25 @@
 package io.kestrel.log.segment;
 
 import io.kestrel.log.io.BadSectors;
+import io.kestrel.log.io.DirectIo;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.NavigableSet;
-import java.util.Queue;
 import java.util.TreeSet;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a file front to back, as it is stored, in large pieces, however small its records are. */
 final class ReadAhead implements SegmentReader {
     private static final int LEAST_DIRECT_BYTES = 256 << 10;
-    /**
-     * Pieces begin at multiples of this, which suits direct I/O with any block size. A disk that takes a millisecond to
-     * answer gives only a thousand of them a second, so they are as large as the heap can afford.
-     */
-    private static final int MAX_WINDOW_BYTES =
-            Runtime.getRuntime().maxMemory() < 1 << 30 ? LEAST_DIRECT_BYTES : 1 << 20;
-
-    private static final int ALIGNMENT = 4096;
-
-    /** Fresh native memory for each piece would cost a page fault for every 4 KiB. */
-    private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
+    /** Pieces begin at multiples of this, which suits direct I/O with any block size. */
+    private static final int MAX_WINDOW_BYTES = DirectIo.BUFFER_BYTES;
 
     private final FileChannel file;
     private final boolean direct;
@@ -66,25 +53,13 @@ final class ReadAhead implements SegmentReader {
             return of(segment, onBytesRead);
         FileChannel direct = null;
         try {
-            direct = FileChannel.open(segment, StandardOpenOption.READ, directOption());
-            // Some file systems open such a file, and refuse only to read it.
+            direct = DirectIo.open(segment);
             var in = new ReadAhead(direct, true, onBytesRead);
             in.load(0);
             return in;
         } catch (IOException | UnsupportedOperationException e) {
             if (direct != null) direct.close();
             return of(segment, onBytesRead);
-        }
-    }
-
-    /** By name, because a Java runtime need not have it. */
-    private static OpenOption directOption() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException e) {
-            throw new UnsupportedOperationException(e);
         }
     }
 
@@ -138,14 +113,11 @@ final class ReadAhead implements SegmentReader {
         windowOffset = offset;
         windowBytes = 0;
         if (direct) {
-            // Given a heap buffer, Java 25 borrows a native one, and never frees those that it finds unaligned.
-            ByteBuffer aligned = SPARE_BUFFERS.poll();
-            if (aligned == null)
-                aligned = Arena.ofAuto().allocate(MAX_WINDOW_BYTES, ALIGNMENT).asByteBuffer();
+            ByteBuffer aligned = DirectIo.borrowBuffer();
             // A short file has a short window, and may have grown since.
-            windowBytes = Math.min(window.length, fill(aligned.clear(), offset));
+            windowBytes = Math.min(window.length, fill(aligned, offset));
             aligned.get(0, window, 0, windowBytes);
-            SPARE_BUFFERS.offer(aligned);
+            DirectIo.returnBuffer(aligned);
         } else {
             windowBytes = fill(ByteBuffer.wrap(window), offset);
         }

@@ -9,9 +9,7 @@ import io.kestrel.index.EventIndex;
 import io.kestrel.log.FinishedSegment;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.io.Disk;
-import io.kestrel.log.io.PageCache;
-import io.kestrel.log.segment.Segment;
+import io.kestrel.log.io.DirectIo;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
@@ -21,7 +19,6 @@ import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,19 +195,10 @@ public final class FileService implements AutoCloseable {
         long length = in.number();
         if (offset < 0 || length < 0 || length > MOST_RANGE_BYTES) throw new MalformedException("that is no range");
         byte[] bytes = new byte[(int) length];
-        try (var channel = FileChannel.open(file)) {
-            if (Disk.read(channel, offset, bytes, 0) < length) throw new CopyFailedException("the file is shorter");
-            // Terabytes of old events would push the index out of memory.
-            if (isSegment && offset + length == channel.size() && !isRecent(file)) PageCache.forget(file);
-        }
+        // Through the page cache, terabytes would push the index out of memory, and decisions would queue behind the
+        // read-ahead.
+        if (DirectIo.read(file, offset, bytes) < length) throw new CopyFailedException("the file is shorter");
         return bytes;
-    }
-
-    private boolean isRecent(Path segmentFile) {
-        return Segment.named(segmentFile)
-                .flatMap(segment -> state.log().repair().readableFingerprint(segment.firstIndex()))
-                .filter(FinishedSegment::isRecent)
-                .isPresent();
     }
 
     /** Whatever a ready node's index holds is committed, in a log that a majority has backed. */
