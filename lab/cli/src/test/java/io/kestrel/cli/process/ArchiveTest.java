@@ -217,7 +217,7 @@ class ArchiveTest extends RealProcessTest {
 
     @Test
     void aRestoreToAPositionOrATimeTakesAnEarlierCheckpoint() {
-        String place = dir.resolve("archive").toString();
+        String place = archiveFolder().toString();
         start(archivingTo(place, options(1)));
         fill(20_000);
         await("a checkpoint", () -> newestCheckpoint(place) > 10_000);
@@ -258,7 +258,7 @@ class ArchiveTest extends RealProcessTest {
 
     @Test
     void aClusterThatHasFallenBehindItsArchiveSaysSo() throws IOException {
-        start(archivingTo(dir.resolve("archive").toString(), options(1)));
+        start(archivingTo(archiveFolder().toString(), options(1)));
         LocalNode node = cluster.leader();
         node.stop();
         Path snapshot = dir.resolve("snapshot");
@@ -280,7 +280,7 @@ class ArchiveTest extends RealProcessTest {
 
     @Test
     void anArchiveThatHasVanishedIsReportedAndNotBegunAgainUnasked() throws IOException {
-        Path place = dir.resolve("archive");
+        Path place = archiveFolder();
         start(archivingTo(place.toString(), options(1)));
         LocalNode node = cluster.leader();
         Path note = node.dataDir().resolve("archive-seen");
@@ -347,7 +347,7 @@ class ArchiveTest extends RealProcessTest {
 
     @Test
     void aCopyOfAnArchiveThatLacksItsLastSegmentsIsNotTakenForWhole() throws IOException {
-        Path place = dir.resolve("archive");
+        Path place = archiveFolder();
         start(archivingTo(place.toString(), options(1)));
         fill(10_000);
         awaitArchived();
@@ -367,7 +367,7 @@ class ArchiveTest extends RealProcessTest {
 
     @Test
     void aCheckpointThatLacksOneSeatIsNotRestored() {
-        String place = dir.resolve("archive").toString();
+        String place = archiveFolder().toString();
         start(options(1).customise(spec -> spec.plusArguments("--index-memory-mib", "1")));
         committed(client().append(sale("A1", "ada")));
         fill(10_000);
@@ -467,7 +467,7 @@ class ArchiveTest extends RealProcessTest {
 
     @Test
     void anEmptyVoterUsesTheIndexOfTheArchiveIfNoVoterCanGiveOne() throws IOException {
-        String place = dir.resolve("archive").toString();
+        String place = archiveFolder().toString();
         var network = closedAfterwards(new FaultyNetwork());
         // With no segments to copy, the log is slower than the index, and the node cannot build its own first.
         start(options(3)
@@ -521,19 +521,20 @@ class ArchiveTest extends RealProcessTest {
         }
     }
 
+    private Path archiveFolder() {
+        try {
+            return Files.createDirectories(dir.resolve("archive"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private FaultyBucket faultyBucket() throws IOException {
         TestCredentials.useInThisProcess();
         return closedAfterwards(new FaultyBucket(dir.resolve("bucket"), 18));
     }
 
     private static ClusterOptions archivingTo(String place, ClusterOptions options) {
-        if (ArchiveLocation.parse(place) instanceof ArchiveLocation.Folder(Path folder)) {
-            try {
-                Files.createDirectories(folder);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
         return options.customise(spec -> spec.plusJvmFlags(TestCredentials.jvmFlags())
                 .plusArguments("--archive", place, "--archive-interval-ms", "200", "--archive-checkpoint-seconds", "1")
                 .plusArguments("--segment-mib", "1", "--index-memory-mib", "1"));
