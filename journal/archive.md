@@ -81,6 +81,16 @@ twice, which writes 13 MB of log a second. Checkpoints went up at most every 20 
 The lag that the voters reported was within 0.2 s of the observed one, at the median and at its longest. The tails vary too much on that machine to show a difference, or to rule one out.
 In the run with 99 ms the archiver's threads used no time at all. Nothing was measured at the full rate, or against a distant bucket.
 
+Later, a virtual machine of 8 cores that ran nothing else had three voters, the load and an archive in a folder. `bench
+onsale --scale 0.1 --seconds 40 --no-floor` ran alternately without and with it, at 12,000 appends a second and with a
+checkpoint at most every 20 s. Every audit passed. The archive took about 3% more processor time, and no cost in latency
+showed.
+
+| | Bystanders' median, ms | Their p99, ms | Longest gap, ms | Cores for 100,000 a second |
+|---|---|---|---|---|
+| No archive | 7.2; 7.3; 8.1 | 33; 30; 42 | 23; 20; 82 | 44.0; 41.5; 42.8 |
+| A folder | 6.4; 8.0; 5.2 | 28; 32; 23 | 22; 25; 22 | 45.0; 42.6; 44.0 |
+
 Then 8 million [imported](importing.md) events, which are 2,990 MB of log and 240 MB of index, with one voter. Single runs, each with a cold JVM:
 
 | | |

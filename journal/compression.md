@@ -81,6 +81,21 @@ on 4 cores of a machine with a load average of 36. Each row has three rounds.
 
 With no pauses, compressing and checking ran at 179 MB/s, and took 4.6 s of a core for each GB. Making a segment plain again took 0.5 s.
 
+### The cost to appends
+
+Three voters with 10 million earlier events each, and the load, shared a virtual machine of 8 cores and its disk. `bench
+onsale --connect … --scale 0.04 --seconds 30 --no-floor` makes 4,800 appends a second, which is near the most that
+counts as quiet. It ran alternately with `--no-compression`, and while all three voters compressed. Each of them freed
+about 25 MB a second throughout. Every audit passed.
+
+| | Bystanders' median, ms | Their p99, ms | Longest gap, ms |
+|---|---|---|---|
+| No compression | 4.3; 5.7; 4.2 | 15; 20; 19 | 21; 32; 22 |
+| All three compress | 7.1; 6.4; 5.0 | 27; 22; 19 | 24; 25; 35 |
+
+That is 1.4 ms more at the median and a p99 a quarter higher, on average, and only in quiet times. Nothing was changed
+for it. A node that is short of space also compresses during a rush, and that has not been measured.
+
 ## Do the tests have teeth?
 
 | Left out on purpose | What failed |

@@ -113,6 +113,57 @@ The audit passed, every call was answered, and there was no election. The node r
 
 It would not have fitted before. A copy asked for twice its size in free space, though the log does not grow while segments are copied, and a node that refuses them needs the same room for the entries.
 
+## At the full rate
+
+`bench catchup --warm-up 30 --seconds 10`, with three voters and 120,000 appends a second on one machine of 32 cores and
+one disk. Each row is one run, and the machine's speed varies. The runs could have 44 GB. The first three were stopped
+there, some 45 s after the return and before the voter was ready, so they have no audit. Their p99 is that of the
+five-second progress lines.
+
+| Build | Missed | First round of segments | p99 ms during it | Calls with no answer |
+|---|---|---|---|---|
+| As it was | 20 million | 10.3 GB in 31 s | 205 to 3,015 | 7,000 to 14,000 a second, for 25 s |
+| Syncs every 1 MiB, and recent segments stay cached | 20 million | 10.5 GB in 27 s | 164 to 1,704 | 2,000, and 147,000 in the second round |
+| The same | 20 million, `--empty` | 10.5 GB in 37 s | 82 to 1,180 | None |
+| **The source reads directly, too** | 12 million, `--empty` | 7.3 GB in 23 s | 51 to 541 | None |
+
+The runs that ended passed their audits, and had no election:
+
+| `--behind 12000000` | Seconds | Events/s | p99 ms, before → during | Longest gap, ms | Share of a plain copy |
+|---|--:|--:|---|--:|--:|
+| `--empty` | 53.4 | 537,000 | 45 → 410 | 354 | 0.40 of 558 MB/s |
+@@E@@
+
+**The bottleneck is the one disk.** In the run with `--empty` it took 750 to 930 MB of writes a second for the first
+four seconds of the copy, and then about 440, while a read went from 0.2 to 5 ms. The two voters write 170 of those.
+That leaves 270 for the copy, and the log grows by 80 meanwhile, so a second round of segments follows, and then 15 s of
+entries and indexing. A million events a second would need about 590 in all. The cores are not the limit: the copy takes
+less than two, of which the largest part is SHA-256. The voters also read some 10,000 pages a second from that disk
+before the return, partly because this machine's kernel drops pages that have been idle for a minute. So buyers wait
+whenever the disk is full of work.
+
+| Found | Change |
+|---|---|
+| Four files were each synced every 8 MiB, and other work queued behind them. | Steps of 1 MiB. In a script with five writers, a small sync beside them had a p99 of 2.5 ms in place of 20. They wrote 1,960 MiB a second in place of 2,500, and on another machine 1,140 in place of 990. |
+| The source dropped each segment from its page cache after sending it, even the newest, which decisions read. Its kernel read up to 8 MiB ahead of each file. | The source reads straight from the disk, and so leaves its cache as it is. The receiver keeps the segments of the last ten minutes cached. |
+| A checked index lay unused until the last round of segments had ended. | It is put in place as soon as the log reaches it, and takes in the rest while the next round arrives. This was not measured by itself. |
+
+Where the cores are short and the disk is not, these changes do not help. `bench catchup --behind 10000000 --scale 0.06
+--warm-up 30 --seconds 10`, alternately, with everything on 8 cores, took about a tenth longer with them. They were kept
+for the calls that they save at the full rate. Every audit passed, and every call was answered.
+
+| | Seconds | p99 ms during | Longest gap, ms | Share of a plain copy |
+|---|---|---|---|---|
+| Before the changes | 24.2, 21.4, 22.9 | 55, 48, 68 | 57, 80, 139 | |
+| With them | 23.5, 25.9, 26.1 | 54, 98, 72 | 38, 35, 119 | |
+| `--empty`, on another machine: before | 20.8, 21.8, 22.6 | 65, 59, 66 | 84, 87, 30 | 0.69, 0.82, 0.65 |
+| With them | 23.2, 26.6, 21.1 | 48, 94, 60 | 26, 50, 103 | 0.60, 0.51, 0.75 |
+
+What would meet the targets on one disk is writing less. The receiver could store what it copies
+[compressed](compression.md), which is 3.75 times smaller. That was not built: a copy resumes by the length of its
+files, and the folder's format would have to allow it first. Segments that the source has compressed already arrive so,
+but those of a rush are still plain.
+
 ## Evidence
 
 `CopiedIndexTest` and `CopiedSegmentsTest` kill the receiver and the source half way, and damage the source, on real processes. With the check of the contents taken out, or the
@@ -128,6 +179,7 @@ One test's workload changed after it was written. In `CopiedIndexTest`, the empt
 
 - **A p99 that at most doubles, on one machine.** It is four to nine times higher on 8 cores that all share, and the longest gap passed 100 ms in some runs.
 - **70% of a plain copy** is reached in some runs and not in others. The start of the process, when it touches its heap, takes up to a third of the time.
-- Nothing was measured at the full rate.
+- **Every target at the full rate on one machine,** whose [disk is too slow](#at-the-full-rate) for three voters and a
+  copy. No run with 20 million missed events fitted into 44 GB.
 
 *Wrong guess.* That a read replica knows its leader. It hides that while it is out of date, so the ones that needed a copy most never began one.
