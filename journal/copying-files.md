@@ -132,7 +132,11 @@ The runs that ended passed their audits, and had no election:
 | `--behind 12000000` | Seconds | Events/s | p99 ms, before → during | Longest gap, ms | Share of a plain copy |
 |---|--:|--:|---|--:|--:|
 | `--empty` | 53.4 | 537,000 | 45 → 410 | 354 | 0.40 of 558 MB/s |
-@@E@@
+| With its folder | 69.2 | 460,000 | 26 → 730 | 93 | |
+
+Both had one more change, which was then taken out: a checked index was put in place before the second round of
+segments, and not after the last. In the second run the node then found that index old enough to copy another, and that
+round took 22 s in place of 11. The build without it has not run at the full rate.
 
 **The bottleneck is the one disk.** In the run with `--empty` it took 750 to 930 MB of writes a second for the first
 four seconds of the copy, and then about 440, while a read went from 0.2 to 5 ms. The two voters write 170 of those.
@@ -146,7 +150,6 @@ whenever the disk is full of work.
 |---|---|
 | Four files were each synced every 8 MiB, and other work queued behind them. | Steps of 1 MiB. In a script with five writers, a small sync beside them had a p99 of 2.5 ms in place of 20. They wrote 1,960 MiB a second in place of 2,500, and on another machine 1,140 in place of 990. |
 | The source dropped each segment from its page cache after sending it, even the newest, which decisions read. Its kernel read up to 8 MiB ahead of each file. | The source reads straight from the disk, and so leaves its cache as it is. The receiver keeps the segments of the last ten minutes cached. |
-| A checked index lay unused until the last round of segments had ended. | It is put in place as soon as the log reaches it, and takes in the rest while the next round arrives. This was not measured by itself. |
 
 Where the cores are short and the disk is not, these changes do not help. `bench catchup --behind 10000000 --scale 0.06
 --warm-up 30 --seconds 10`, alternately, with everything on 8 cores, took about a tenth longer with them. They were kept
@@ -179,7 +182,7 @@ One test's workload changed after it was written. In `CopiedIndexTest`, the empt
 
 - **A p99 that at most doubles, on one machine.** It is four to nine times higher on 8 cores that all share, and the longest gap passed 100 ms in some runs.
 - **70% of a plain copy** is reached in some runs and not in others. The start of the process, when it touches its heap, takes up to a third of the time.
-- **Every target at the full rate on one machine,** whose [disk is too slow](#at-the-full-rate) for three voters and a
-  copy. No run with 20 million missed events fitted into 44 GB.
+- **The speed and the p99 at the full rate on one machine,** whose [disk is too slow](#at-the-full-rate) for three
+  voters and a copy. No run with 20 million missed events fitted into 44 GB.
 
 *Wrong guess.* That a read replica knows its leader. It hides that while it is out of date, so the ones that needed a copy most never began one.

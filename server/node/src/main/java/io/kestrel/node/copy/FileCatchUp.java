@@ -162,9 +162,6 @@ public final class FileCatchUp implements AutoCloseable {
                 ? consensus.members()
                 : orElse(new CopyPeer(leader, network).voters(), List.of());
         var voters = OtherVoters.among(members, leader, network);
-        // The log has grown while it was copied. The index can take in what is here while the rest arrives.
-        if (verifiedIndex instanceof VerifiedIndex index && !state.log().head().isBefore(index.end()))
-            copyIndex(voters, head);
         Result result = lacksSegments ? copySegments(voters, head) : Result.NEEDLESS;
 
         if (result == Result.NEEDLESS) discard(segmentStaging);
