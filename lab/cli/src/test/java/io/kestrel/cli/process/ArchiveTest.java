@@ -439,7 +439,7 @@ class ArchiveTest extends RealProcessTest {
 
     @Test
     void anEmptyVoterCopiesSegmentsFromTheArchiveIfNoFollowerCanGiveThem() throws IOException {
-        String place = Files.createDirectories(dir.resolve("archive")).toString();
+        String place = archiveFolder().toString();
         var network = closedAfterwards(new FaultyNetwork());
         // Damage would be repaired sooner or later. This lasts, and holds for whichever voter follows.
         String givesNoFiles = BugPlanter.flagForGivingNoFiles(dir);
