@@ -17,6 +17,7 @@ decides nothing, and is true only of the builds that it names.
 | [turns](turns.md) | How the losers on a hot tag take turns | Holds |
 | [overload](overload.md) | What happens when more is asked than can be done | Its first section holds. The later ones were superseded by it and by [client-path](client-path.md). |
 | [tail-latency](tail-latency.md) | Where the slowest appends spent their time | Holds, but its figures are of earlier builds, and [memory-account](memory-account.md) has since replaced grpc-java. |
+| [event-loops](event-loops.md) | How many threads serve gRPC | Holds |
 | [warm-up](warm-up.md) | Why a first hot show and a new leader are slow, and how every node comes by an ahead-of-time cache | Its last choice holds. The earlier ones in it were withdrawn. |
 | [cold-restart](cold-restart.md) | Why a small cluster that was restarted under load did not come back | Holds |
 | [starved-cores](starved-cores.md) | Who gets the few commits of a starved leader | Holds |

@@ -25,11 +25,15 @@ public record GatewayOptions(
         if (eventLoops < 1) throw new IllegalArgumentException("eventLoops must be 1 or more, but is " + eventLoops);
     }
 
-    /** Sized to this machine and heap. */
+    /** For a node that has this machine's cores to itself. */
     public static GatewayOptions of(InetSocketAddress grpc, InetSocketAddress http) {
-        Runtime runtime = Runtime.getRuntime();
-        int eventLoops = Math.clamp(runtime.availableProcessors() / 4, 1, 6);
+        int eventLoops = eventLoopsFor(Runtime.getRuntime().availableProcessors());
         return new GatewayOptions(grpc, http, eventLoops, null, Tokens.notAskedFor(), List.of());
+    }
+
+    /** The loops do about half of a leader's work. See journal/event-loops.md. */
+    public static int eventLoopsFor(int cores) {
+        return Math.clamp(cores / 2, 1, 8);
     }
 
     /**

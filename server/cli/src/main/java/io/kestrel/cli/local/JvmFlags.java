@@ -14,6 +14,9 @@ public final class JvmFlags {
     /** The system property that lets a node make the {@link AotCache} in the background. */
     public static final String SELF_TRAINING = "kestrel.selfTraining";
 
+    /** The system property that tells a node that others work on the same cores. */
+    public static final String SHARED_CORES = "kestrel.sharedCores";
+
     private static final long MIB = 1 << 20;
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
@@ -48,6 +51,7 @@ public final class JvmFlags {
         flags.add("-Xmx" + heapMib + "m");
         flags.add("-XX:ParallelGCThreads=" + collectorThreads);
         flags.add("-XX:ConcGCThreads=" + Math.max(1, collectorThreads / 2));
+        if (nodes > 1) flags.add(sharedCores(true));
         flags.addAll(withoutPauses());
         flags.addAll(LESS_INLINING);
         flags.addAll(AotCache.flags());
@@ -100,8 +104,14 @@ public final class JvmFlags {
                 "-XX:MaxGCPauseMillis=20",
                 "-XX:ParallelGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, 8),
                 "-XX:+UseCompactObjectHeaders",
+                sharedCores(true),
                 "-Dio.netty.leakDetection.level=disabled"));
         return List.copyOf(flags);
+    }
+
+    /** Of two such flags the later counts. */
+    public static String sharedCores(boolean shared) {
+        return "-D" + SHARED_CORES + "=" + shared;
     }
 
     /** For a process that drives load at nodes on the same machine, and records what comes back. */

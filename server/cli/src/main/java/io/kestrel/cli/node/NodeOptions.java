@@ -2,6 +2,7 @@ package io.kestrel.cli.node;
 
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Versions;
@@ -193,7 +194,10 @@ final class NodeOptions {
     GatewayOptions gateway() {
         GatewayOptions options = security.lock(GatewayOptions.of(grpc.resolve(), http.resolve()), cluster)
                 .withHostNames(hostNames());
-        return eventLoops == null ? options : options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
+        if (eventLoops != null) return options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
+        if (!Boolean.getBoolean(JvmFlags.SHARED_CORES)) return options;
+        return options.withEventLoops(
+                GatewayOptions.eventLoopsFor(Runtime.getRuntime().availableProcessors() / 2));
     }
 
     private List<String> hostNames() {

@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.spread;
 
 import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.Figures;
@@ -66,7 +67,8 @@ public final class OverloadScenario implements Scenario {
 
     private NodeSpec pin(NodeSpec spec) {
         if (nodeCores.isEmpty()) return spec;
-        return spec.withPrefix("taskset", "-c", nodeCores.get((spec.number() - 1) % nodeCores.size()));
+        return spec.withPrefix("taskset", "-c", nodeCores.get((spec.number() - 1) % nodeCores.size()))
+                .plusJvmFlags(JvmFlags.sharedCores(nodeCores.size() < 3));
     }
 
     private record Course(Run bench, TestBed bed, Meter meter, Rush rush, int buyersAtPeak, Protocol protocol) {
