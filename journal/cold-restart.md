@@ -4,7 +4,8 @@
 After 4.7 million appends all three were killed, and their page caches dropped. From then on they committed 1,000 to 4,700 a second, for the 170 s
 that were left. An earlier run had fallen to under 700. No promise was broken, and the excess was refused, but the cluster did not come back.
 
-**Where it stands.** It now mostly comes back after a minute. In one run of seven it had not after 95 s, so the collapse is shorter, and [not gone](#what-is-left).
+**Where it stands.** With [the filter of tags saved](#saving-the-filter-of-tags), such a cluster was back at its rate after 36 s, and one with 8 cores after 22 s.
+The aim of one second is [missed](#what-is-left).
 
 ## The cause
 
@@ -67,9 +68,44 @@ Six threads in each pool helped on two leaders. They are not the default, since 
 | Unary | before | 21,822 | 2.0× | **0.40** | **4.5** | 17,557 | 0.82 | **3.75** |
 | Unary | after | 39,545 | 2.0× | **0.45** | **4.5** | 39,295 | **0.33** | 1.5 |
 
+## Saving the filter of tags
+
+After those changes the filter was still rebuilt from every tag in the files. That took 11 s on idle cores for 5 million events, and far longer under load, where the flusher got 0.2 to 0.5 cores.
+
+| Option | Verdict |
+|---|---|
+| Make a look-up so cheap that the filter is needless | It asks a filter in each of about 20 runs, and [no setting changed that much](thirty-billion.md#what-a-look-up-costs). |
+| Rebuild the filter before the node serves | One line, and measured below. But a start would then take 2 s for each million events. |
+| Write the whole filter now and then, and top it up from the log | Up to 128 MiB a time, and a second way in for tags. Not built. |
+| Keep the hashes in RocksDB, ingested with each flush | Atomic for free, but copies, archives and the check of their content would all have to know of them. Not built. |
+| **A file beside the index, to which each flush appends the hashes of its new tags** | Chosen. It costs 8 bytes a tag and one sync a flush. |
+
+A hash that is missing would let a seat be sold twice, so `TermFilterLog` is built on one statement that cannot go stale: *the hashes up to this mark cover the log through this chain head.*
+A flush writes its mark before it ingests its files. A start believes the file only if it has a mark for the very head at which the index ends, and each checksum covers the one before.
+In every other case the filter is rebuilt from the files as before, and saved on the way. So a power loss, a rollback, an earlier release, a copy, an import and a restore need no code of their own.
+
+`SavedTagFilterTest` changes and cuts the file at every byte, takes a whole flush out, and offers an older file, a newer one, another history's and one for a filter of another size.
+It caught each of six bugs that were planted by hand.
+
+The procedure was the first one: `torture --connect --rate 40000`, all three voters killed after 5 million events, and their page caches dropped. The nodes had the ahead-of-time cache.
+Four cores means four of a machine's eight, so the tunnels had the others. One run each, in thousands of events a second, of 41 offered. Seconds count from the kill.
+
+| Cores | Build | At 10 s | At 20 s | At 30 s | At 40 s | At 50 s | Back at its rate |
+|---|---|--:|--:|--:|--:|--:|---|
+| 4 | Before | 2 | 2 | 7 | 12 | 14 | Not when the load ended, at 57 s |
+| 4 | Rebuilt before serving | 0 | 17 | 30 | 40 | 40 | 40 s |
+| 4 | **Saved** | 6 | 18 | 24 | 42 | 42 | 36 s |
+| 8 | Before | 13 | 30 | 41 | 41 | 42 | 22 s |
+| 8 | **Saved** | 16 | 33 | 41 | 41 | 41 | 22 s |
+
+These runs were stopped before their histories were judged. Under `bench onsale --connect --rate 30000`, the build before on 8 cores was at its rate after 10 s, and had worked off its backlog after 18.
+
+*Wrong guess.* We took the filter for the whole cause. It is the cause of the long collapse on 4 cores, and of next to nothing on 8.
+
 ## What is left
 
-- The first minute after a restart is still slow, and with a longer log or a slower leader it lasts longer. The filter of tags is rebuilt from every tag in the files, and the cache of tails starts empty.
-  Each flush could store the hashes of its tags, which would load far faster. That was not built: a hash that is missing would let a seat be sold twice, so it needs its own tests.
+- A restarted cluster is not fast within a second. The nodes are ready 4 to 10 s after the kill, and then the rate climbs for 15 to 25 s. Ten seconds after the kill the compiler had a whole core on every node.
+  Followers spent 0.8 cores on HTTP, which is a part of this load and little of what `kestrel train` rehearses.
+- The cache of tails starts empty, so each tag that has a past costs one look-up.
+- The first start after an import, a restore, a copy of the index, or a change of the heap that resizes the filter, still rebuilds it. The file reached 68 MB in these runs. It can reach 1.3 GB, and loading that much was not timed.
 - On full cores every runnable thread gets the same share, and the threads that accept and refuse outnumber those that serve. Followers forward all that they are given, and the leader refuses it.
-- None of the nodes on separate machines had the cache that `kestrel train` makes.

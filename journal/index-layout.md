@@ -36,8 +36,8 @@ covered; and tags were 64-bit hashes, of which about 20 pairs collide among 27 b
 - **Keys.** UUIDs are packed into 16 bytes, and version 7 ones sort by time. After each flush we list the keys that the
   files hold from "now" on, normally a handful. A newer key that is not listed is not in the files. A "newest key" mark
   would have been simpler, but one key from the year 9999 would have spoilt it for good.
-- **Unused tags.** One fixed-size filter of all tags sits in front of RocksDB's own. It is refilled in the background
-  after a start, and gives up beyond about 60M tags (at the default size), so a very large log does without it.
+- **Unused tags.** One fixed-size filter of all tags sits in front of RocksDB's own. It is [saved](cold-restart.md#saving-the-filter-of-tags) beside the index,
+  and gives up beyond about 60M tags (at the default size), so a very large log does without it.
 
 ## Figures
 
