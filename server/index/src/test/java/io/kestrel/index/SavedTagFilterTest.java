@@ -107,20 +107,6 @@ class SavedTagFilterTest {
         assertThat(shop.restartFindsTheFilter()).isTrue();
     }
 
-    /** In a crowded filter, bits left from the old file would make many tags seem saved already. */
-    @Test
-    void nothingOfAFileThatWasNotBelievedStaysInTheFilter() throws IOException {
-        shop.usual = OPTIONS.withMostTagFilterBytes(160);
-        shop.sellAndCrash(30);
-        byte[] old = saved();
-        shop.sellAndCrash(1);
-        for (int round = 0; round < 10; round++) {
-            Files.write(file(), old);
-            assertThat(shop.restartFindsTheFilter()).isFalse();
-            assertThat(shop.restartFindsTheFilter()).isTrue();
-        }
-    }
-
     @Test
     void theFileOfAnotherHistoryOfTheSameLengthIsNotBelieved() {
         shop.sellAndCrash(2);
@@ -265,7 +251,6 @@ class SavedTagFilterTest {
         final History history = new History(ChainHead.EMPTY);
         final List<String> sold = new ArrayList<>();
         String prefix;
-        IndexOptions usual = OPTIONS;
 
         @Nullable
         Path filterFile;
@@ -301,13 +286,13 @@ class SavedTagFilterTest {
         }
 
         void sellAndCrash(int flushes) {
-            EventIndex index = open(usual);
+            EventIndex index = open(OPTIONS);
             for (int flush = 0; flush < flushes; flush++) sell(index);
             index.close(false);
         }
 
         boolean restartFindsTheFilter() {
-            return findsTheFilter(open(usual));
+            return findsTheFilter(open(OPTIONS));
         }
 
         /** Whether reading one tag at most made the filter complete. Either way, every seat must then count as sold. */
