@@ -64,6 +64,45 @@ A second run, with a profiler, took 9.1 s. About 2 s passed before the profiler 
 segments, checking the last one, and loading their digests. Becoming ready after joining took 1 s there, and 3.6 s in the first run. Nothing was changed: no one part is large enough to reach 5 s.
 The leader's recording was lost when it was killed, so the slowdown is still not explained. The leader used 260 µs an append, and a follower 150.
 
+## At the full rate
+
+`bench history --aged --events 1000000,40000000 --warm-up 20 --seconds 20 --seed 1`, with three voters and the driver on 32 cores and one virtual disk. The model had 88,500 segments, 6,500 index
+files and 65 MiB of cache. The page cache was not capped, and the limit on open files was 20,000. A profiler was attached for 6 s. It takes about ten minutes, over one of them to delete its files, and 33 GB of disk.
+
+**It misses by far.** One run each:
+
+| Offered | The short log | The model | Ready after the kill |
+|---|---|---|---|
+| 120,000 a second | Carried | 76,000 a second at best in the warm-up. Once the page cache had been emptied, next to nothing for 10 s, and then 12,000 to 43,000 to the end. The run was cut off before its report. | |
+| 50,000 a second | Carried, with a p99 of 8.0 ms | 41,089 a second, and 140,171 calls refused in all, so the slowdown is infinite. The audit passed. After the first 15 s, the p99 of each 5 s was 18 to 26 ms, apart from the kill. | 5.24 s, and 1.72 on the short log |
+
+There are two bottlenecks.
+
+1. **The disk, while the page cache is cold.** The cores waited for it for over half of their time, and the leader twice gave way because nothing committed, though all three shared that disk.
+   Nothing limits cold reads but the number of spare threads, and they share the device with the log's syncs.
+2. **Look-ups in RocksDB, once it is warm.** At about 66,000 appends a second the leader's resolve pool took 4.8 cores: 2.5 for keys and 1.9 for fans' balances. Each follower took 1.8 for reads.
+   In the first run's profile half of a follower's reads was RocksDB, and half was fetching the event from an old segment. The whole run cost 471 µs a committed append, 209 of them on the leader.
+   At that price the full rate needs over 50 cores.
+
+### What a look-up costs
+
+A look-up asks one filter in each run. The model's index of 25 million events had 17 runs, and nearly every step misses the processor's cache. We timed `get` alone on it, with files in the page cache, on a slower
+and noisy machine. Figures are µs, with 8 threads; the first row ran twice.
+
+| | A new key | A fan |
+|---|--:|--:|
+| As it is, with 40 MiB of cache | 64 and 70 | 82 and 89 |
+| `HyperClockCache` | 60 | 70 |
+| All files open | 52 | 79 |
+| 800 MiB of cache, which holds it all | 57 | 67 |
+| All three | 35 | 45 |
+
+With one thread and with four, `HyperClockCache` gave nothing, and one thread was no faster than eight. So we were wrong again to suspect the cache's lock, though it is a third of the profile.
+Huge pages for native memory (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) saved 10 to 25% with the small cache, in two pairs of runs. It was not adopted, since its effect on a node's memory and pauses is unknown.
+None of these comes near the factor that is needed. That takes fewer runs for a look-up to ask, as keys would have in a store of their own, or many look-ups in one call. Neither was built.
+
+The profile also showed that opening an old segment threw an exception with a stack trace, and formatted two file names. Both are gone. The exception was about 3% of a follower's reads, and the gain was not measured by itself.
+
 ## Wrong on the way
 
 The scrubber first took a file's size through `Path.toFile`, which the fault run's file system does not have. Every node stopped, and the fault run found it before it was merged.
