@@ -4,8 +4,8 @@
 After 4.7 million appends all three were killed, and their page caches dropped. From then on they committed 1,000 to 4,700 a second, for the 170 s
 that were left. An earlier run had fallen to under 700. No promise was broken, and the excess was refused, but the cluster did not come back.
 
-**Where it stands.** With [the filter of tags saved](#saving-the-filter-of-tags), such a cluster was back at its rate after 36 s, and one with 8 cores after 22 s.
-The aim of one second is [missed](#what-is-left).
+**Where it stands.** On the latest build such a cluster was back at its rate 14 s after the kill, in one run. The aim of one second is [missed](#what-is-left).
+The filter of tags is now [saved](#saving-the-filter-of-tags), but the one pair of runs that isolates that shows no gain on a log of this length.
 
 ## The cause
 
@@ -88,23 +88,31 @@ In every other case the filter is rebuilt from the files as before, and saved on
 It caught each of six bugs that were planted by hand.
 
 The procedure was the first one: `torture --connect --rate 40000`, all three voters killed after 5 million events, and their page caches dropped. The nodes had the ahead-of-time cache.
-Four cores means four of a machine's eight, so the tunnels had the others. One run each, in thousands of events a second, of 41 offered. Seconds count from the kill.
+Four cores means four of a machine's eight, so the tunnels had the others. One run a row, in thousands of events a second, of 41 offered. Seconds count from the kill.
 
-| Cores | Build | At 10 s | At 20 s | At 30 s | At 40 s | At 50 s | Back at its rate |
-|---|---|--:|--:|--:|--:|--:|---|
-| 4 | Before | 2 | 2 | 7 | 12 | 14 | Not when the load ended, at 57 s |
-| 4 | Rebuilt before serving | 0 | 17 | 30 | 40 | 40 | 40 s |
-| 4 | **Saved** | 6 | 18 | 24 | 42 | 42 | 36 s |
-| 8 | Before | 13 | 30 | 41 | 41 | 42 | 22 s |
-| 8 | **Saved** | 16 | 33 | 41 | 41 | 41 | 22 s |
+| Cores | Build | Filter | Leader | At 10 s | At 20 s | At 30 s | At 40 s | At 50 s | Back at its rate |
+|---|---|---|---|--:|--:|--:|--:|--:|---|
+| 4 | Before | Rebuilt | C | 2 | 2 | 7 | 12 | 14 | Not when the load ended, at 57 s |
+| 4 | Before | Rebuilt before serving | B | 0 | 17 | 30 | 40 | 40 | 40 s |
+| 4 | About `db1e8df3` | Saved | B | 6 | 18 | 24 | 42 | 42 | 36 s |
+| 4 | The same | Saved | A | 3 | 5 | 7 | 16 | 30 | 56 s |
+| 8 | Before | Rebuilt | | 13 | 30 | 41 | 41 | 42 | 22 s |
+| 8 | About `db1e8df3` | Saved | | 16 | 33 | 41 | 41 | 41 | 22 s |
+| 4 | `b6d0de9b` | Rebuilt, as its file was deleted | B | 30 | 42 | 42 | 41 | 42 | 16 s |
+| 4 | `b6d0de9b` | Saved | B | 18 | 52 | 42 | 42 | 42 | 14 s |
 
-These runs were stopped before their histories were judged. Under `bench onsale --connect --rate 30000`, the build before on 8 cores was at its rate after 10 s, and had worked off its backlog after 18.
+The fourth run's history was judged, and broke no promise. The others were not judged. Four fault runs of four minutes, with kills, power losses, and rolled-back, wiped and full disks, broke none either (seeds 709 to 712).
+Under `bench onsale --connect --rate 30000`, the build before on 8 cores was at its rate after 10 s, and had worked off its backlog after 18.
 
-*Wrong guess.* We took the filter for the whole cause. It is the cause of the long collapse on 4 cores, and of next to nothing on 8.
+*Wrong guess.* We took the filter for the cause, and the first three rows seemed to bear that out. But they differ in their leader's machine too, and the fourth shows how much that or chance can do.
+In the two pairs that compare best, on 8 cores and in the last two rows, **saving the filter made no difference.** The large step came with `b6d0de9b`, in which, among other changes, the client no longer takes
+a short slowdown for an overload. We did not isolate that, and the machines' hosts may also have been quieter.
+
+What is left in favour of the file is that rebuilding takes 2 s of a core for each million events, so minutes on a log ten times as long. No restart of such a log was measured. If one shows no gain either, the file should go.
 
 ## What is left
 
-- A restarted cluster is not fast within a second. The nodes are ready 4 to 10 s after the kill, and then the rate climbs for 15 to 25 s. Ten seconds after the kill the compiler had a whole core on every node.
+- A restarted cluster is not fast within a second. The nodes are ready 4 to 10 s after the kill, and then the rate climbs for 10 s or more. In the third run above, ten seconds after the kill, the compiler had a whole core on every node.
   Followers spent 0.8 cores on HTTP, which is a part of this load and little of what `kestrel train` rehearses.
 - The cache of tails starts empty, so each tag that has a past costs one look-up.
 - The first start after an import, a restore, a copy of the index, or a change of the heap that resizes the filter, still rebuilds it. The file reached 68 MB in these runs. It can reach 1.3 GB, and loading that much was not timed.

@@ -67,18 +67,20 @@ The leader's recording was lost when it was killed, so the slowdown is still not
 ## At the full rate
 
 `bench history --aged --events 1000000,40000000 --warm-up 20 --seconds 20 --seed 1`, with three voters and the driver on 32 cores and one virtual disk. The model had 88,500 segments, 6,500 index
-files and 65 MiB of cache. The page cache was not capped, and the limit on open files was 20,000. A profiler was attached for 6 s. It takes about ten minutes, over one of them to delete its files, and 33 GB of disk.
+files and 65 MiB of cache. The page cache was not capped, and the limit on open files was 20,000. A profiler was attached for 6 s. It takes nine or ten minutes, two of them to delete its files, and about 30 GB of disk.
 
 **It misses by far.** One run each:
 
 | Offered | The short log | The model | Ready after the kill |
 |---|---|---|---|
 | 120,000 a second | Carried | 76,000 a second at best in the warm-up. Once the page cache had been emptied, next to nothing for 10 s, and then 12,000 to 43,000 to the end. The run was cut off before its report. | |
+| 120,000, with `--events 40000000` alone, after the fixes below | Not run | 27,398 a second, and 2.2 million calls refused. The course was the same. Later, 37,000 to 58,000 buyers a second got a "no" as well, which we did not look into. The audit passed. | 3.94 s |
 | 50,000 a second | Carried, with a p99 of 8.0 ms | 41,089 a second, and 140,171 calls refused in all, so the slowdown is infinite. The audit passed. After the first 15 s, the p99 of each 5 s was 18 to 26 ms, apart from the kill. | 5.24 s, and 1.72 on the short log |
 
 There are two bottlenecks.
 
-1. **The disk, while the page cache is cold.** The cores waited for it for over half of their time, and the leader twice gave way because nothing committed, though all three shared that disk.
+1. **The disk, while the page cache is cold.** For 10 s its queue of 256 was full, and it gave about 35,000 reads a second, while 6,000 appends a second committed. A write then took 4 to 5 ms, and under 1 before.
+   In two of the three runs a leader gave way because nothing committed, though its successor had the same disk.
    Nothing limits cold reads but the number of spare threads, and they share the device with the log's syncs.
 2. **Look-ups in RocksDB, once it is warm.** At about 66,000 appends a second the leader's resolve pool took 4.8 cores: 2.5 for keys and 1.9 for fans' balances. Each follower took 1.8 for reads.
    In the first run's profile half of a follower's reads was RocksDB, and half was fetching the event from an old segment. The whole run cost 471 µs a committed append, 209 of them on the leader.
