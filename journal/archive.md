@@ -107,7 +107,7 @@ slows down and a scan does not, and that has not been measured. A restore writes
 
 ## Evidence
 
-`ArchiveTest` runs against SeaweedFS, a faulty bucket and a folder. With the uploader made to take the end of its disk for the end of the committed log, its test of a leader that is left alone fails.
+`ArchiveTest`, `ArchiveRestoreTest` and `ArchiveCatchUpTest` run against SeaweedFS, a faulty bucket and a folder. With the uploader made to take the end of its disk for the end of the committed log, its test of a leader that is left alone fails.
 Four fault runs with a read replica (`v3`, the last one with compression; 1, 3, 2 and 1.5 minutes) broke no promise, while 121 calls to the bucket stalled, 560 failed and 1,575 were damaged.
 `ArchiveCheckTest` shows that the fault run's checks of the archive can fail. It tampers with a real archive, since a planted bug would cost the two minutes that an archive has to catch up.
 A refused checkpoint is excused only if the run damaged a file of that name in that voter's index. Excusing it by any damage to an index would excuse every round, since each ends with some.

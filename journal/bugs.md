@@ -160,7 +160,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Found by review, in the Python client: a subscription beyond the head or to a dead address was silent, a token went out without TLS, tags in a mapping lost their values, and a decision whose event had its id as text did not know its own sale. The last four tests of `test_retries.py`
 - The tests in a browser were skipped even in CI, and `./kestrel test` gave no reason for skipping those, or the ones on PostgreSQL and S3. Found by review. `SkipsTest`
 - A cluster whose disks had all been rolled back took its archive, which was ahead, for current: it showed no lag and uploaded nothing until it had passed the archive's end. Found by review. `ArchiveTest.aClusterThatHasFallenBehindItsArchiveSaysSo`
-- A copy of a cluster's archive that lacked its newest segments passed `--check`, and restored 1,431,786 of 1,500,001 events with no warning. Only `kestrel backup` marked its end. The mark costs three more calls an interval. Found by review. `ArchiveTest.aCopyOfAnArchiveThatLacksItsLastSegmentsIsNotTakenForWhole`
+- A copy of a cluster's archive that lacked its newest segments passed `--check`, and restored 1,431,786 of 1,500,001 events with no warning. Only `kestrel backup` marked its end. The mark costs three more calls an interval. Found by review. `ArchiveRestoreTest.aCopyOfAnArchiveThatLacksItsLastSegmentsIsNotTakenForWhole`
 - With seed 75733564 two planted bugs went unnamed. A balance that ignores the window broke a rule but no limit, since few errands met on one; the run now has rushes on a limit. The late answer stalled a node's first append of any kind, which was not late if it had the 5 s of an append with no key. It now stalls the first group over HTTP, for as long. `PlantedBugTest`
 - With seed 55528562 the planted "acknowledgement before sync" lost nothing, probably because the power failed while a new segment held commits up. That was not confirmed. `v3` has gained a fault that cuts the power just after an acknowledgement. At first every cut waited for that moment, which a review found less strict. `PlantedBugTest`
 - The archive's newest index checkpoint once lacked a file. A voter could delete another's file with its last checkpoint, while that voter counted on it for the next. That race was found by reading, and fits the failure. No event was at risk. `ArchivedIndexesTest`

@@ -169,14 +169,14 @@ but those of a rush are still plain.
 
 ## Evidence
 
-`CopiedIndexTest` and `CopiedSegmentsTest` kill the receiver and the source half way, and damage the source, on real processes. With the check of the contents taken out, or the
+`CopiedIndexFilesTest` and `CopiedSegmentsTest` kill the receiver and the source half way, and damage the source, on real processes. With the check of the contents taken out, or the
 leader's new search, one of its tests fails. Fault runs copy too, since their segments are small: in three rounds 16 copies of segments and 3 of an index were put in place, and no promise was broken.
 
 Once their load changed rules several times a second, fault runs copied no index at all, because a witness gave no digest across a change of the rules. It now remembers
 what the last 256 changes added. Two new faults kill, freeze or damage the source half way. In a round of three minutes on five voters (`v2`, seed 217920300, with
 `--faults copy_source_dies,copy_source_damaged,wiped_disk,kill,power_loss,flipped_bit`), three copies broke off that way, and 7 of segments and 7 of an index were put in place. No promise was broken there, or in three shorter rounds on three voters, on earlier builds.
 
-One test's workload changed after it was written. In `CopiedIndexTest`, the empty voter's case gained 30 large appends, so that no barrier confirms the node before it is killed. Its assertions are the same.
+One test's workload changed after it was written. In `CopiedSegmentsTest`, the empty voter's case gained 30 large appends, so that no barrier confirms the node before it is killed. Its assertions are the same.
 
 ## Missed
 

@@ -19,7 +19,7 @@ import java.util.regex.MatchResult;
 import org.junit.jupiter.api.Test;
 
 /** Copying an index, while the source or the receiver dies, and from a source that is damaged. */
-class CopiedIndexTest extends CopiedFilesFixture {
+class CopiedIndexFilesTest extends CopiedFilesFixture {
     private static final int EVENTS = 600_000;
 
     @Test
