@@ -109,6 +109,11 @@ carrier threads busy in every sample, while a node's event loop was often idle. 
 Under 8 cores that queue now holds 32 for each core. The limit of 3 s and the rates are as they were. The three recorded seeds then passed, with 93 to 99% of their errands started, and so did a new one.
 An independent review found the test as strict, and noted that a burst now reaches a cold node more gently while the run itself is behind.
 
+The next run of the suite, on `c71b6844`, found a [bug in the import](bugs.md), and `PlantedBugTest` saw no promise broken by the acknowledgement before sync (seed 748410477). **That is open.**
+By reading: the planted node syncs only when a segment is full, and the fault waits for a sync to meet the slow disk, so the power fails just after a segment was synced. It then waits at most a second for any
+acknowledgement, which on starved cores may be that of an append in the synced segment. We tried waiting up to ten seconds for an append that was sent meanwhile, and an independent review found that as strict.
+With two runs on each pair of cores, the test caught the bug 11 times in 11 with that change and 11 in 11 without. So the cause is not confirmed, and the test is as it was.
+
 ## `66fc8a7e` and `ebafbbfd`
 
 All seeds are of edition `v2`. By mistake it gained a fault between these builds, so a seed draws other faults on each. That has since been undone: `v2` is as it was on `66fc8a7e`.
