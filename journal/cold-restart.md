@@ -101,7 +101,7 @@ Four cores means four of a machine's eight, so the tunnels had the others. One r
 | 4 | `b6d0de9b` | Rebuilt, as its file was deleted | B | 30 | 42 | 42 | 41 | 42 | 16 s |
 | 4 | `b6d0de9b` | Saved | B | 18 | 52 | 42 | 42 | 42 | 14 s |
 
-The fourth run's history was judged, and broke no promise. The others were not judged. Four fault runs of four minutes, with kills, power losses, and rolled-back, wiped and full disks, broke none either (seeds 709 to 712).
+The histories of the fourth and the last run were judged, and broke no promise. The others were not judged. Four fault runs of four minutes, with kills, power losses, and rolled-back, wiped and full disks, broke none either (seeds 709 to 712).
 Under `bench onsale --connect --rate 30000`, the build before on 8 cores was at its rate after 10 s, and had worked off its backlog after 18.
 
 *Wrong guess.* We took the filter for the cause, and the first three rows seemed to bear that out. But they differ in their leader's machine too, and the fourth shows how much that or chance can do.
