@@ -22,8 +22,8 @@ final class Link {
     final FrameQueue outbox;
     private final Socket socket;
     private final Sockets sockets;
-    /** The socket, or TLS on top of it. Closing TLS would wait for a blocked writer, so it is the socket that is closed. */
-    private Socket wire;
+    /** The socket, or TLS on top of it. Closing the JDK's TLS would wait for a blocked writer, so it is the socket that is closed. */
+    private volatile Socket wire;
 
     private final long silenceLimitTicks;
     // Time is counted in ticks that this process was awake for, so that its own pause is not blamed on the peer.
@@ -98,5 +98,6 @@ final class Link {
         } catch (IOException e) {
             // There is nothing more to be done with this socket.
         }
+        if (wire instanceof EngineSocket tls) tls.close();
     }
 }

@@ -1,20 +1,33 @@
 package io.kestrel.consensus.peer;
 
+import io.kestrel.model.StartupException;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Peer connections on which each side proves that it belongs to this cluster before the other reads a byte of Kestrel's
  * protocol. Host names are not compared: members trust each other equally, wherever they are.
+ *
+ * <p>It uses BoringSSL where that loads. The JDK's ciphers are slow until the optimising compiler has reached them, which on
+ * busy cores takes a minute, and a cluster that has restarted commits next to nothing meanwhile.
  */
 public final class MutualTls implements Sockets {
     private static final Logger LOG = LoggerFactory.getLogger(MutualTls.class);
@@ -22,11 +35,25 @@ public final class MutualTls implements Sockets {
 
     private final NodeCertificate certificate;
     private final String cluster;
+    private final @Nullable SslContext asClient;
+    private final @Nullable SslContext asServer;
     private volatile long nextWarningNanos = System.nanoTime();
 
     public MutualTls(NodeCertificate certificate, String cluster) {
+        this(certificate, cluster, OpenSsl.isAvailable());
+    }
+
+    /** @param usesBoringSsl false for the JDK's TLS. Nodes with either talk to each other. */
+    public MutualTls(NodeCertificate certificate, String cluster, boolean usesBoringSsl) {
         this.certificate = certificate;
         this.cluster = cluster;
+        SslContextBuilder client = SslContextBuilder.forClient()
+                .keyManager(certificate.key(), certificate.chain())
+                .endpointIdentificationAlgorithm(null);
+        SslContextBuilder server = SslContextBuilder.forServer(certificate.key(), certificate.chain())
+                .clientAuth(ClientAuth.REQUIRE);
+        asClient = usesBoringSsl ? boringSsl(client, certificate) : null;
+        asServer = usesBoringSsl ? boringSsl(server, certificate) : null;
     }
 
     @Override
@@ -41,20 +68,51 @@ public final class MutualTls implements Sockets {
 
     @Override
     public Socket secure(Socket connected, boolean outgoing) throws IOException {
+        try {
+            SslContext boringSsl = outgoing ? asClient : asServer;
+            return boringSsl == null ? secureWithJdk(connected, outgoing) : secureWith(boringSsl, connected);
+        } catch (SSLException e) {
+            // A connection that merely broke says nothing about anyone's certificate.
+            boolean broke = e.getCause() instanceof IOException && !(e.getCause() instanceof SSLException);
+            if (!broke) warn(connected.getInetAddress().getHostAddress(), e);
+            throw e;
+        }
+    }
+
+    private Socket secureWith(SslContext boringSsl, Socket connected) throws IOException {
+        SSLEngine engine = boringSsl.newEngine(ByteBufAllocator.DEFAULT);
+        var tls = new EngineSocket(engine, connected);
+        try {
+            tls.handshake();
+            requireMember((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+            return tls;
+        } catch (IOException | RuntimeException e) {
+            tls.close();
+            throw e;
+        }
+    }
+
+    private Socket secureWithJdk(Socket connected, boolean outgoing) throws IOException {
         String host = connected.getInetAddress().getHostAddress();
         var tls = (SSLSocket)
                 certificate.context().getSocketFactory().createSocket(connected, host, connected.getPort(), true);
         tls.setUseClientMode(outgoing);
         tls.setNeedClientAuth(true);
         tls.setEnabledProtocols(new String[] {NodeCertificate.PROTOCOL});
+        tls.startHandshake();
+        requireMember((X509Certificate) tls.getSession().getPeerCertificates()[0]);
+        return tls;
+    }
+
+    private static SslContext boringSsl(SslContextBuilder side, NodeCertificate certificate) {
         try {
-            tls.startHandshake();
-            requireMember((X509Certificate) tls.getSession().getPeerCertificates()[0]);
-            return tls;
+            return side.sslProvider(SslProvider.OPENSSL)
+                    .protocols(NodeCertificate.PROTOCOL)
+                    .trustManager(certificate.trust())
+                    .build();
         } catch (SSLException e) {
-            // A connection that merely broke says nothing about anyone's certificate.
-            if (!(e.getCause() instanceof IOException)) warn(host, e);
-            throw e;
+            throw new StartupException(
+                    "Cannot use this certificate with peers: " + e.getMessage() + ". Check --tls.", e);
         }
     }
 
@@ -75,6 +133,7 @@ public final class MutualTls implements Sockets {
         LOG.warn(
                 "No TLS with the peer at {}: {}. If it is one of this cluster's nodes, check --tls on both.",
                 host,
-                failure.getMessage());
+                // BoringSSL leaves what is wrong with a certificate to the cause.
+                (failure.getCause() instanceof CertificateException why ? why : failure).getMessage());
     }
 }

@@ -35,13 +35,14 @@ public final class NodeCertificate {
 
     private final PrivateKey key;
     private final List<X509Certificate> chain;
+    private final TrustManagerFactory trust;
     private final SSLContext context;
 
     private NodeCertificate(Path dir, String cluster) throws IOException, GeneralSecurityException {
         chain = readCertificates(dir.resolve(CERTIFICATE_FILE));
         X509Certificate own = chain.getFirst();
         key = readKey(dir.resolve(KEY_FILE), own.getPublicKey().getAlgorithm());
-        TrustManagerFactory trust = trusting(dir.resolve(AUTHORITY_FILE));
+        trust = trusting(dir.resolve(AUTHORITY_FILE));
 
         // What a peer would find wrong is better said here and now.
         ((X509TrustManager) trust.getTrustManagers()[0])
@@ -85,6 +86,10 @@ public final class NodeCertificate {
 
     public Instant expiry() {
         return chain.getFirst().getNotAfter().toInstant();
+    }
+
+    TrustManagerFactory trust() {
+        return trust;
     }
 
     SSLContext context() {

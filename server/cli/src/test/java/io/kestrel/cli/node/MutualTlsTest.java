@@ -1,0 +1,158 @@
+package io.kestrel.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.consensus.peer.MutualTls;
+import io.kestrel.consensus.peer.NodeCertificate;
+import io.netty.handler.ssl.OpenSsl;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Peer connections with either library at either end. It lies in this module because certificates are made here. */
+class MutualTlsTest {
+    private static final String CLUSTER = "tickets";
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @TempDir
+    Path dir;
+
+    private Secrets secrets;
+    private ServerSocket listener;
+
+    private record Ends(Future<Socket> caller, Future<Socket> callee) {}
+
+    @BeforeEach
+    void listen() throws IOException {
+        assumeTrue(OpenSsl.isAvailable());
+        secrets = Secrets.openOrCreate(dir.resolve("own"));
+        listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        for (Socket socket : sockets) socket.close();
+        if (listener != null) listener.close();
+        threads.shutdownNow();
+    }
+
+    /** The JDK's ciphers are too slow for a node that has just started on busy cores. */
+    @Test
+    void boringSslIsUsedWhereItLoads() throws Exception {
+        var tls = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER);
+        Ends ends = connect(tls, tls);
+
+        assertThat(List.of(ends.caller.get(), ends.callee.get())).noneMatch(SSLSocket.class::isInstance);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true"})
+    void bothEndsWriteMoreThanTheSocketsHoldWhileTheyRead(boolean callerIsBoring, boolean calleeIsBoring)
+            throws Exception {
+        var caller = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER, callerIsBoring);
+        var callee = new MutualTls(certificate(secrets, CLUSTER, "n2"), CLUSTER, calleeIsBoring);
+        byte[] bytes = new byte[6_000_001];
+        new Random(1).nextBytes(bytes);
+
+        // The JDK offers to resume its first session in the second.
+        for (int session = 0; session < 2; session++) {
+            Ends ends = connect(caller, callee);
+            List<Future<byte[]>> heard = new ArrayList<>();
+            for (Socket end : List.of(ends.caller.get(), ends.callee.get())) {
+                var _ = threads.submit(() -> {
+                    end.getOutputStream().write(bytes);
+                    return null;
+                });
+                heard.add(threads.submit(() -> end.getInputStream().readNBytes(bytes.length)));
+            }
+            for (Future<byte[]> each : heard)
+                assertThat(Arrays.mismatch(each.get(), bytes)).isEqualTo(-1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMemberNeitherCallsNorAnswersAStranger(boolean boring) throws Exception {
+        var member = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER, boring);
+        // It has our name and trusts us, but its own authority signed it.
+        Path forged = Secrets.openOrCreate(dir.resolve("forged"))
+                .issue(CLUSTER, "n9", List.of("127.0.0.1"), Secrets.USUAL_LIFE);
+        Files.write(
+                forged.resolve(NodeCertificate.AUTHORITY_FILE),
+                Files.readAllBytes(secrets.authority()),
+                StandardOpenOption.APPEND);
+
+        for (NodeCertificate shown :
+                List.of(NodeCertificate.load(forged, CLUSTER), certificate(secrets, "neighbour", "n8"))) {
+            var stranger = new MutualTls(shown, CLUSTER);
+            assertThatThrownBy(connect(member, stranger).caller::get).hasCauseInstanceOf(SSLException.class);
+            assertThatThrownBy(connect(stranger, member).callee::get).hasCauseInstanceOf(SSLException.class);
+        }
+    }
+
+    @Test
+    void whatIsNoRecordEndsTheConnection() throws Exception {
+        var tls = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER);
+        byte[] oversized = Arrays.copyOf(new byte[] {23, 3, 3, -1, -1}, 20_000);
+        byte[] forged = Arrays.copyOf(new byte[] {23, 3, 3, 0, 100}, 210);
+        System.arraycopy(forged, 0, forged, 105, 105);
+
+        for (byte[] bytes : List.of(oversized, forged)) {
+            Socket callee = connect(tls, tls).callee.get();
+            sockets.get(sockets.size() - 2).getOutputStream().write(bytes);
+            assertThatThrownBy(callee.getInputStream()::read).isInstanceOf(SSLException.class);
+        }
+    }
+
+    @Test
+    void anEngineThatWasFreedFailsItsWriter() throws Exception {
+        var tls = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER);
+        Socket caller = connect(tls, tls).caller.get();
+
+        caller.close();
+        caller.close();
+
+        assertThatThrownBy(() -> caller.getOutputStream().write(1)).isInstanceOf(SSLException.class);
+    }
+
+    private static NodeCertificate certificate(Secrets authority, String cluster, String node) {
+        return NodeCertificate.load(authority.issue(cluster, node, List.of("127.0.0.1"), Secrets.USUAL_LIFE), cluster);
+    }
+
+    private Ends connect(MutualTls caller, MutualTls callee) throws IOException {
+        var outgoing = new Socket(listener.getInetAddress(), listener.getLocalPort());
+        Socket incoming = listener.accept();
+        for (Socket socket : List.of(outgoing, incoming)) {
+            socket.setSoTimeout(20_000);
+            sockets.add(socket);
+        }
+        return new Ends(
+                threads.submit(() -> caller.secure(outgoing, true)),
+                threads.submit(() -> callee.secure(incoming, false)));
+    }
+}
