@@ -8,6 +8,7 @@ import io.kestrel.client.Admin;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -35,15 +36,21 @@ final class AdminCall {
 
     /** For a request that the cluster may turn down for the moment, as it does during an election, and that is safe to repeat. */
     void keepAsking(String what, Consumer<Admin> request) {
-        long deadline = System.nanoTime() + connection.timeout().toNanos();
-        while (true) {
+        long deadlineNanos =
+                System.nanoTime() + connection.timeoutOr(DEFAULT_TIMEOUT).toNanos();
+        var budget = new RetryBudget(connection.timeout());
+        for (long beganNanos = System.nanoTime(); ; LockSupport.parkNanos(BETWEEN_TRIES.toNanos())) {
+            ClusterProbe survey = ClusterProbe.of(connection);
+            NodeStatus asked = survey.bestInformed().orElseThrow();
             try {
-                askAnyNode(what, request);
+                ask(survey, asked.node(), what, request);
                 return;
             } catch (UnavailableException notNow) {
-                if (System.nanoTime() - deadline > 0) throw notNow;
+                long nowNanos = System.nanoTime();
+                if (nowNanos - deadlineNanos > 0
+                        || !budget.allowsAnother(asked.term(), Duration.ofNanos(nowNanos - beganNanos))) throw notNow;
+                beganNanos = nowNanos;
             }
-            LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
         }
     }
 
