@@ -17,6 +17,10 @@ public final class JvmFlags {
     /** The system property that tells a node that others work on the same cores. */
     public static final String SHARED_CORES = "kestrel.sharedCores";
 
+    /** The system property that makes a node lower the priority of its optimising compiler's threads. */
+    public static final String NICE_COMPILER = "kestrel.niceCompiler";
+
+    private static final int FEW_CORES = 4;
     private static final long MIB = 1 << 20;
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
@@ -26,6 +30,13 @@ public final class JvmFlags {
      */
     private static final List<String> LESS_INLINING =
             List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+
+    /**
+     * Four threads for the quick compiler, and eight of low priority for the optimising one. They all exist from the start, so
+     * that the node can find them. See journal/starved-cores.md.
+     */
+    private static final List<String> QUICK_COMPILER_FIRST =
+            List.of("-XX:CICompilerCount=12", "-XX:-UseDynamicNumberOfCompilerThreads", "-D" + NICE_COMPILER + "=true");
 
     private JvmFlags() {}
 
@@ -54,6 +65,8 @@ public final class JvmFlags {
         if (nodes > 1) flags.add(sharedCores(true));
         flags.addAll(withoutPauses());
         flags.addAll(LESS_INLINING);
+        if (cores / nodes <= FEW_CORES && "Linux".equals(System.getProperty("os.name")))
+            flags.addAll(QUICK_COMPILER_FIRST);
         flags.addAll(AotCache.flags());
         return List.copyOf(flags);
     }

@@ -70,6 +70,7 @@ public final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
+        CompilerPriority.lowerIfAsked();
         NodeConfig config = adjust.apply(options.node());
         GatewayOptions doors = options.gateway();
         options.security.requireLockedOrLocal(options.grpc, options.http, options.peer);
