@@ -11,6 +11,7 @@ public final class LauncherFlags {
         List<String> flags = switch (arguments[0]) {
             case "node" -> JvmFlags.forProduction();
             case "bench" -> JvmFlags.forMeasuring();
+            case "torture" -> JvmFlags.forFaultRuns();
             case "import", "read", "backup", "restore" -> JvmFlags.forThroughput();
             default -> JvmFlags.forLoad();
         };

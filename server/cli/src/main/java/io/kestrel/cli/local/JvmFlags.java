@@ -136,6 +136,17 @@ public final class JvmFlags {
         return List.copyOf(flags);
     }
 
+    /**
+     * For a fault run. Each collection copies the stacks of tens of thousands of waiting calls, so no goal for pauses can be met,
+     * and G1 would shrink the young generation until it collected every second.
+     */
+    public static List<String> forFaultRuns() {
+        List<String> flags = new ArrayList<>(forLoad());
+        flags.add("-Xmn" + Math.min(memoryMib() / 16, 2048) + "m");
+        flags.addAll(LESS_INLINING);
+        return List.copyOf(flags);
+    }
+
     /** For a long job whose pauses nobody waits for. */
     public static List<String> forThroughput() {
         List<String> flags = new ArrayList<>(required());
