@@ -20,7 +20,7 @@ decides nothing, and is true only of the builds that it names.
 | [event-loops](event-loops.md) | How many threads serve gRPC | Holds |
 | [warm-up](warm-up.md) | Why a first hot show and a new leader are slow, and how every node comes by an ahead-of-time cache | Its last choice holds. The earlier ones in it were withdrawn. |
 | [cold-restart](cold-restart.md) | Why a small cluster that was restarted under load did not come back | Holds |
-| [starved-cores](starved-cores.md) | Who gets the few commits of a starved leader | Holds |
+| [starved-cores](starved-cores.md) | Who gets the few commits of a starved leader, and why code stayed cold after a restart | Holds |
 | [late-answers](late-answers.md) | Where answers waited when the cores were full | Holds, but its shedding was superseded by [overload](overload.md), and `decide` now keeps its deadline too. |
 
 ## Reads

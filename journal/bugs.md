@@ -177,3 +177,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - While the ingestion of a flush kept failing, each try added all its new tags to the saved filter again, so that file grew without bound. Found by review. `SavedTagFilterTest.aFlushThatIsTriedAgainIsSavedOnce`
 - A client refused calls unsent after its cluster had been slow for only a second and a half, in a first rush on separate machines. See [the journal](client-path.md#a-stumble-is-not-an-overload). `ConcurrencyLimitTest.aBacklogThatTheClusterWouldSoonClearAtItsUsualRateIsNotRefusedWhileItStumbles`
 - An archive on a share that was not mounted began again on the local disk, and the status called it current. Found by reading. `ArchiveTest.anArchiveThatHasVanishedIsReportedAndNotBegunAgainUnasked`
+- After a restart on full cores, a secure cluster committed next to nothing for a minute, and answered late. The JDK's cipher between peers and the way of an HTTP request [waited for the compilers](starved-cores.md#a-restart-on-full-cores). Found by `torture --secure --rate 10000`. `MutualTlsTest.boringSslIsUsedWhereItLoads`, `CompilerPriorityTest`
+- `kestrel member add` gave up if the leader changed more than ten seconds into the copy, since its time for asking again ran from its start. `RetryBudgetTest`

@@ -22,7 +22,8 @@ shows the token's successor or is refused for good. One rule gives both rotation
 ## TLS
 
 Client ports use Netty, so BoringSSL plugs in, with the JDK as a fallback that a test also runs. Peers use blocking
-sockets, and so the JDK's TLS. The two were not timed against each other here.
+sockets, and at first the JDK's TLS. They now drive BoringSSL's engine too, since the JDK's ciphers are
+[slow in a node that has just started](starved-cores.md#a-restart-on-full-cores).
 
 TLS is layered over a plain socket, and it is the plain socket that is closed. The first plan was to have `Sockets` hand
 out `SSLSocket`s, but closing one waits for a blocked writer, and the thread that closes silent links is the one that times

@@ -49,3 +49,35 @@ to itself once its partner has failed. "Heals" is `HEALS_BY_ITSELF`; most such r
 | `81ed29e5` | passed | passed | passed | passed |
 
 Seed 597682753 (`v2`, two minutes, alone on 8 cores), which had broken `MAJORITY_CARRIES_ON`, passed on `81ed29e5`.
+
+## A restart on full cores
+
+**Problem.** `torture --edition v2 --secure --rate 10000 --seed 965919537`, alone on 8 cores, broke `ANSWERED_IN_TIME`, and its verdicts said that threads had waited seconds for a core.
+We sampled every thread's `schedstat` each second, logged safepoints and compilations, and profiled two of four runs.
+
+Those waits were sums. About 60 threads were runnable, so each ran for a ninth of the time. There was no paging, next to no time was stolen, and no node paused for long.
+Apart from the freeze, which is excused, nearly all late answers came 15 to 50 s after several nodes had restarted at once. Warm, the same machines carry this load, and answer
+within about 100 ms of the deadline at worst. So the cause was cold code, and it stayed cold because the compilers got a ninth of a core for each thread too.
+
+1. **Peers used the JDK's TLS.** Its AES-GCM is fast only where the optimising compiler has put the processor's instructions in. Until then it took 92 of 811 seconds of processor time in a run of repeated
+   restarts, all of it on the way to a commit. That cluster committed 50 to 300 appends a second for a minute. Appends timed out and were sent again, which took more of the cores from the compiler.
+2. **The quick compiler had one thread,** and several thousand methods to compile. Up to 62% of its time went on searching its own queue. Netty's HTTP decoder was first compiled 26 and 31 s after a start,
+   and HTTP took two cores for 1,300 requests a second. Slow answers made the run open more connections, and handshakes were then about half of its own work.
+3. **The run's own collector** stopped it for a tenth to a fifth of the time, since a goal of 10 ms had made the young generation small.
+
+| Option | Result |
+|---|---|
+| **BoringSSL between peers** | The replacement of a voter across the restart took 30 to 35 s in four runs. It had taken 99 and 124 s in the two runs that we timed. One late answer was left. |
+| **Four threads for the quick compiler, and eight of low priority for the optimising one** | The worst answer after that restart was 0.5 s past its deadline in the trial, where the other builds had 0.6 to 7.3 s. Nodes with four cores or fewer each get this, on Linux. |
+| Six or nine compiler threads at the usual priority | Nodes healed sooner, but the optimising compilers took over two cores, and answers were 6.0 and 7.3 s late. |
+| Not compiling the cache's methods at the start | It shortens the queue, but answers were still up to 5.2 s late, and a follower would not compile the leader's code. |
+| Telling each node that it has three cores | Much worse: with three HTTP loops, answers were up to 27 s late. |
+| TLS and much HTTP in the cache's training | No gain that we could see in three runs. It was not kept. |
+| **A young generation of up to 2 GB for the run, and less inlining** | With that size its pauses took about a twentieth of the time. Nothing else in the run has changed: no limit, rate, pause, seed or check. |
+
+*Wrong guesses.* That some thread really waited seconds at a stretch, and that fewer threads would therefore help. And that leaders gave way to each other by a fault of the rule:
+they stalled because the cipher did.
+
+**What is left.** The compiler's flags were measured only with three or four nodes on 8 cores, and also apply to a node that has four cores to itself. The run's own process is still as starved as the nodes
+when 25,000 errands retry at once, and the check charges that wait to the store. Its HTTP callers open connections by the thousand when they have waited 6 s for their turn.
+[Fault runs](fault-runs.md#seed-965919537-after-the-changes-for-cold-code) lists every run.
