@@ -57,23 +57,26 @@ We sampled every thread's `schedstat` each second, logged safepoints and compila
 
 Those waits were sums. About 60 threads were runnable, so each ran for a ninth of the time. There was no paging, next to no time was stolen, and no node paused for long.
 Apart from the freeze, which is excused, nearly all late answers came 15 to 50 s after several nodes had restarted at once. Warm, the same machines carry this load, and answer
-within about 100 ms of the deadline at worst. So the cause was cold code, and it stayed cold because the compilers got a ninth of a core for each thread too.
+within a few hundred milliseconds of the deadline at worst. So the cause was cold code, and it stayed cold because the compilers got a ninth of a core for each thread too.
 
 1. **Peers used the JDK's TLS.** Its AES-GCM is fast only where the optimising compiler has put the processor's instructions in. Until then it took 92 of 811 seconds of processor time in a run of repeated
    restarts, all of it on the way to a commit. That cluster committed 50 to 300 appends a second for a minute. Appends timed out and were sent again, which took more of the cores from the compiler.
 2. **The quick compiler had one thread,** and several thousand methods to compile. Up to 62% of its time went on searching its own queue. Netty's HTTP decoder was first compiled 26 and 31 s after a start,
    and HTTP took two cores for 1,300 requests a second. Slow answers made the run open more connections, and handshakes were then about half of its own work.
-3. **The run's own collector** stopped it for a tenth to a fifth of the time, since a goal of 10 ms had made the young generation small.
+3. **A node that was not ready decoded each request of a stream in order to refuse it.** In one run such nodes took over two seconds for that. A call that times out is Unknown, and is sent again until it settles,
+   where half of the refused ones are dropped. So the backlog grew, and when commits resumed the run needed seconds to note its own answers.
+4. **The run's own collector** stopped it for a tenth to a fifth of the time, since a goal of 10 ms had made the young generation small.
 
 | Option | Result |
 |---|---|
-| **BoringSSL between peers** | The replacement of a voter across the restart took 30 to 35 s in four runs. It had taken 99 and 124 s in the two runs that we timed. One late answer was left. |
-| **Four threads for the quick compiler, and eight of low priority for the optimising one** | The worst answer after that restart was 0.5 s past its deadline in the trial, where the other builds had 0.6 to 7.3 s. Nodes with four cores or fewer each get this, on Linux. |
+| **BoringSSL between peers** | The replacement of a voter across the restart took 30 to 35 s in four runs. It had taken 99 and 124 s in the two runs that we timed, the second under a profiler. One late answer was left. |
+| **Four threads for the quick compiler, and eight of low priority for the optimising one** | The worst answer after that restart was 0.5 s past its deadline in the trial, on the fastest machine and with the run's larger young generation. The other trials had 0.6 to 7.3 s. Nodes with four cores or fewer each get this, on Linux. |
+| **A node that is not ready refuses without decoding,** as it does in an overload | It was measured only by the last four runs. Those refusals are no longer counted in the metrics of appends and reads. |
 | Six or nine compiler threads at the usual priority | Nodes healed sooner, but the optimising compilers took over two cores, and answers were 6.0 and 7.3 s late. |
 | Not compiling the cache's methods at the start | It shortens the queue, but answers were still up to 5.2 s late, and a follower would not compile the leader's code. |
 | Telling each node that it has three cores | Much worse: with three HTTP loops, answers were up to 27 s late. |
 | TLS and much HTTP in the cache's training | No gain that we could see in three runs. It was not kept. |
-| **A young generation of up to 2 GB for the run, and less inlining** | With that size its pauses took about a twentieth of the time. Nothing else in the run has changed: no limit, rate, pause, seed or check. |
+| **A young generation of up to 2 GB for the run, and less inlining** | With that size its pauses took under a tenth of the time. Only its JVM's flags changed, and no limit, rate, pause, seed or check. |
 
 *Wrong guesses.* That some thread really waited seconds at a stretch, and that fewer threads would therefore help. And that leaders gave way to each other by a fault of the rule:
 they stalled because the cipher did.
