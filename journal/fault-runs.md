@@ -89,6 +89,27 @@ Three instances of a view followed the log into PostgreSQL, with no unique key t
 A script of its own judged 114,162 calls against the log of 124,887 events, and found nothing wrong. No seat was sold twice, no limit was passed, no number was skipped, and every event had exactly one acknowledged owner. The 254 Unknowns settled.
 Reads and all three subscriptions equalled the log. The view had each event once and in its tag's order, and each of 1,505 times that `await` returned true, the table had all events so far. No bug was planted to show that this script can fail.
 
+## Seed 965919537 after the changes for cold code
+
+Every run of `--edition v2 --secure --rate 10000 --seed 965919537` during [that work](starved-cores.md#a-restart-on-full-cores), each alone on 8 cores, beside a sampler of its threads. Machines A to D differ in speed, and
+a machine's speed varied from run to run. A number is the count of late answers, which broke `ANSWERED_IN_TIME`. No other check failed in any run that has a verdict. **The failure is rarer, and it stands.**
+
+| Build | A | B | C | D |
+|---|---|---|---|---|
+| `c71b6844`, on C and D under a profiler | stopped, late | stopped, late | stopped, late | stopped, late |
+| With BoringSSL between peers; on B to D also other compiler flags | **1** of 4.3 million | stopped, late | stopped, late | stopped, late |
+| The same, in trials of flags of two to three minutes | | stopped | stopped | stopped, late |
+| More such trials | stopped | stopped, late | stopped | stopped, late |
+| `accf1590` with BoringSSL and the compiler's threads | **2** of 4.0 million | **1** of 4.4 million | passed | **20,126** of 4.0 million |
+| The same, with the run's new JVM flags. These are the changes that were kept. | **3,295** of 4.6 million | passed | passed | passed |
+| `93ab7761` with all that, and refusals without decoding | **65** of 4.1 million | **1,452** of 5.4 million | passed | passed |
+
+A run that was stopped to free its machine has no verdict; "late" says that its history held a late answer outside the freeze. In the last three rows the replacement of a voter took 13 to 51 s, and 2 to 17% of the errands were skipped,
+against 29 and 36% before. Of the late answers that the last two rows' verdicts list, those on A in the last row came from a node over HTTP. The others were calls whose deadline the run's own client keeps.
+
+Twelve more runs had only `--faults torn_writes_everywhere`, to compare flags under a profiler. Eight were stopped after two to four minutes, and seven of those had late answers by then.
+Four could not found their cluster, because the first draft of the new handshake never ended.
+
 ## The two failed seeds again, on `c7f3abd0`
 
 This build has the changes for [a cold restart](cold-restart.md) and for [leaders that gave way in vain](consensus-core.md#giving-way-in-vain). Each run had 8 cores to itself, and drew the faults that it had drawn before.

@@ -71,7 +71,7 @@ within a few hundred milliseconds of the deadline at worst. So the cause was col
 |---|---|
 | **BoringSSL between peers** | The replacement of a voter across the restart took 30 to 35 s in four runs. It had taken 99 and 124 s in the two runs that we timed, the second under a profiler. One late answer was left. |
 | **Four threads for the quick compiler, and eight of low priority for the optimising one** | The worst answer after that restart was 0.5 s past its deadline in the trial, on the fastest machine and with the run's larger young generation. The other trials had 0.6 to 7.3 s. Nodes with four cores or fewer each get this, on Linux. |
-| **A node that is not ready refuses without decoding,** as it does in an overload | It was measured only by the last four runs. Those refusals are no longer counted in the metrics of appends and reads. |
+| A node that is not ready refuses without decoding, as it does in an overload | Two of four runs passed with it, and three of four without. That shows no gain, and the metrics lose those refusals, so it is only [a patch](paths/refuse-undecoded/refuse-undecoded.patch). |
 | Six or nine compiler threads at the usual priority | Nodes healed sooner, but the optimising compilers took over two cores, and answers were 6.0 and 7.3 s late. |
 | Not compiling the cache's methods at the start | It shortens the queue, but answers were still up to 5.2 s late, and a follower would not compile the leader's code. |
 | Telling each node that it has three cores | Much worse: with three HTTP loops, answers were up to 27 s late. |
@@ -79,8 +79,8 @@ within a few hundred milliseconds of the deadline at worst. So the cause was col
 | **A young generation of up to 2 GB for the run, and less inlining** | With that size its pauses took under a tenth of the time. Only its JVM's flags changed, and no limit, rate, pause, seed or check. |
 
 *Wrong guesses.* That some thread really waited seconds at a stretch, and that fewer threads would therefore help. And that leaders gave way to each other by a fault of the rule:
-they stalled because the cipher did.
+with the new cipher a leader gave way for a stall at most once in each of twelve rounds.
 
-**What is left.** The compiler's flags were measured only with three or four nodes on 8 cores, and also apply to a node that has four cores to itself. The run's own process is still as starved as the nodes
+**What is left. The seed still fails in some runs,** on the slower machines, 20 to 30 s after every node has restarted. The compiler's flags were measured only with three or four nodes on 8 cores, and also apply to a node that has four cores to itself. The run's own process is still as starved as the nodes
 when 25,000 errands retry at once, and the check charges that wait to the store. Its HTTP callers open connections by the thousand when they have waited 6 s for their turn.
 [Fault runs](fault-runs.md#seed-965919537-after-the-changes-for-cold-code) lists every run.
