@@ -50,7 +50,7 @@ A fit leader's first try is unchanged. In the simulation, a leader that cannot s
 **The seed again,** once, on `66fc8a7e` with this rule, since later builds draw other faults from it. No leader gave way for its penalty alone. But there were still 15 terms with a leader in 51 s (terms 5 to 24),
 nearly all ended by a real stall, and the replacement again missed its time. Six times in 7 s, n3 resigned because the others said that they could elect one of their own, and five times it led again within a second.
 One leader then stayed for 56 s, but the newcomer had not copied 302 MB after 47 s. The run gave up the replacement, discarded the old voter, and **the cluster did not heal**.
-The simulation does not reproduce that yet. Doubling the patience after each such resignation is the next thing to try. Why starved nodes commit nothing for 0.9 s was found later: [their cipher was not compiled yet](starved-cores.md#a-restart-on-full-cores).
+The simulation does not reproduce that yet. Doubling the patience after each such resignation is the next thing to try. Why starved nodes commit nothing for 0.9 s was not measured then. Probably [their cipher was not compiled yet](starved-cores.md#a-restart-on-full-cores).
 
 **Still late** at that time, and [fixed since](#two-faults-among-five). A wider run of `HealthyMajorityTest` (seeds 1000 to 1059) found one pause over two seconds, with seed 1041: the leader of five drops large packets, the first candidate's disk is stalled,
 and the old leader wins again. The pause is 2,048 ms, and was 2,325 ms before this rule.
