@@ -174,7 +174,6 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With seed 3865, two voters that could not hear each other stood at the same moment three times in a row, and split the votes for over 2.6 s. They now go by their ids. `PreVoteTest.ofTwoThatCannotHearEachOtherTheLowerIdStandsFirst`
 - The fault run's own process hung, with every carrier of its virtual threads [pinned in loading classes](fault-runs.md#a-hang-in-loading-classes). It and the Java client now load theirs first. `CallerClassesTest`
 - After a replacement had failed, the fault run discarded the old voter and went on striking, so that a majority could be out and no log was left to judge by. It now keeps both machines, ends the faults, and judges the round. With nodes that refuse every change of members, a round judged all 71,063 events; the machine that is no member also breaks `LOGS_ARE_IDENTICAL`. No test keeps this.
-- While the ingestion of a flush kept failing, each try added all its new tags to the saved filter again, so that file grew without bound. Found by review. `SavedTagFilterTest.aFlushThatIsTriedAgainIsSavedOnce`
 - A client refused calls unsent after its cluster had been slow for only a second and a half, in a first rush on separate machines. See [the journal](client-path.md#a-stumble-is-not-an-overload). `ConcurrencyLimitTest.aBacklogThatTheClusterWouldSoonClearAtItsUsualRateIsNotRefusedWhileItStumbles`
 - An archive on a share that was not mounted began again on the local disk, and the status called it current. Found by reading. `ArchiveTest.anArchiveThatHasVanishedIsReportedAndNotBegunAgainUnasked`
 - After a restart on full cores, a secure cluster committed next to nothing for a minute, and answered late. The JDK's cipher between peers and the way of an HTTP request [waited for the compilers](starved-cores.md#a-restart-on-full-cores). Found by `torture --secure --rate 10000`. `MutualTlsTest.boringSslIsUsedWhereItLoads`, `CompilerPriorityTest`

@@ -4,8 +4,8 @@
 After 4.7 million appends all three were killed, and their page caches dropped. From then on they committed 1,000 to 4,700 a second, for the 170 s
 that were left. An earlier run had fallen to under 700. No promise was broken, and the excess was refused, but the cluster did not come back.
 
-**Where it stands.** On the latest build such a cluster was back at its rate 14 s after the kill, in one run. The aim of one second is [missed](#what-is-left).
-The filter of tags is now [saved](#saving-the-filter-of-tags), but the one pair of runs that isolates that shows no gain on a log of this length.
+**Where it stands.** On `b6d0de9b` such a cluster was back at its rate 16 s after the kill, in one run. The aim of one second is [missed](#what-is-left).
+[Saving the filter of tags](#saving-the-filter-of-tags) was built, showed no gain on a log of this length, and was taken out.
 
 ## The cause
 
@@ -78,7 +78,7 @@ After those changes the filter was still rebuilt from every tag in the files. Th
 | Rebuild the filter before the node serves | One line, and measured below. But a start would then take 2 s for each million events. |
 | Write the whole filter now and then, and top it up from the log | Up to 128 MiB a time, and a second way in for tags. Not built. |
 | Keep the hashes in RocksDB, ingested with each flush | Atomic for free, but copies, archives and the check of their content would all have to know of them. Not built. |
-| **A file beside the index, to which each flush appends the hashes of its new tags** | Chosen. It costs 8 bytes a tag and one sync a flush. |
+| A file beside the index, to which each flush appends the hashes of its new tags | Built, measured below, and taken out. It costs 8 bytes a tag and one sync a flush. |
 
 A hash that is missing would let a seat be sold twice, so `TermFilterLog` is built on one statement that cannot go stale: *the hashes up to this mark cover the log through this chain head.*
 A flush writes its mark before it ingests its files. A start believes the file only if it has a mark for the very head at which the index ends, and each checksum covers the one before.
@@ -108,12 +108,13 @@ Under `bench onsale --connect --rate 30000`, the build before on 8 cores was at 
 In the two pairs that compare best, on 8 cores and in the last two rows, **saving the filter made no difference.** The large step came with `b6d0de9b`, in which, among other changes, the client no longer takes
 a short slowdown for an overload. We did not isolate that, and the machines' hosts may also have been quieter.
 
-What is left in favour of the file is that rebuilding takes 2 s of a core for each million events, so minutes on a log ten times as long. No restart of such a log was measured. If one shows no gain either, the file should go.
+What is left in favour of the file is that rebuilding takes 2 s of a core for each million events, so minutes on a log ten times as long. No restart of such a log was measured.
+Without a measured gain it does not earn a place where a mistake would sell a seat twice, although 2,150 fuzzed starts found none. [The code and its tests](paths/saved-tag-filter) are kept.
 
 ## What is left
 
 - A restarted cluster is not fast within a second. The nodes are ready 4 to 10 s after the kill, and then the rate climbs for 10 s or more. In the third run above, ten seconds after the kill, the compiler had a whole core on every node.
   Followers spent 0.8 cores on HTTP, which is a part of this load and little of what `kestrel train` rehearses.
 - The cache of tails starts empty, so each tag that has a past costs one look-up.
-- The first start after an import, a restore, a copy of the index, or a change of the heap that resizes the filter, still rebuilds it. The file reached 68 MB in these runs. It can reach 1.3 GB, and loading that much was not timed.
+- Every start rebuilds the filter of tags, at 2 s of a core for each million events. What that costs on a long log has not been measured apart from the cold disk.
 - On full cores every runnable thread gets the same share, and the threads that accept and refuse outnumber those that serve. Followers forward all that they are given, and the leader refuses it.

@@ -14,12 +14,7 @@ public final class Hashing {
     private Hashing() {}
 
     public static long of(byte[] bytes, int offset, int length) {
-        return of(SEED, bytes, offset, length);
-    }
-
-    /** For a table that is saved, together with its seed. */
-    public static long of(long seed, byte[] bytes, int offset, int length) {
-        long hash = seed + length * ODD;
+        long hash = SEED + length * ODD;
         int end = offset + length;
         long last = 0;
         if (length >= Long.BYTES) {

@@ -100,9 +100,9 @@ public final class NameTable {
         return larger;
     }
 
-    public long hash(long seed, int number) {
+    public long hash(int number) {
         int[] limits = bounds;
-        return Hashing.of(seed, bytes, limits[number], limits[number + 1] - limits[number]);
+        return Hashing.of(bytes, limits[number], limits[number + 1] - limits[number]);
     }
 
     public byte[] name(int number) {

@@ -17,7 +17,6 @@ import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.IndexStore.Cache;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -59,9 +58,7 @@ public final class IndexFiles {
         IndexCheckpoint checkpoint = checkpoint();
         this.termBloomFilter = new TermBloomFilter(
                 options.termBloomFilterBytes(),
-                originPosition,
-                checkpoint == null ? ChainHead.EMPTY : checkpoint.head(),
-                database.termFilterFile());
+                checkpoint == null ? 0 : checkpoint.head().position() - originPosition);
         this.tailCache = new TailCache(
                 options.tailCacheBytes(),
                 checkpoint == null ? originPosition : checkpoint.head().position());

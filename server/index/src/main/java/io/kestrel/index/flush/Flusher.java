@@ -95,8 +95,6 @@ public final class Flusher {
 
     private void run() {
         var random = new SplittableRandom();
-        // A flush takes seconds, and the log's tail may fill a memtable before this thread has started.
-        loadTermBloomFilter(TERMS_PER_LOAD);
         while (!stopping && database.damage() == null) {
             database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
             if (memory.nextToFlush(restBeforeOtherWork()) == null) {
@@ -118,7 +116,7 @@ public final class Flusher {
 
     public void loadTermBloomFilter(int count) {
         try {
-            if (files.termBloomFilter.isLoading()) files.termBloomFilter.load(files, count, memory.flushedHead());
+            if (files.termBloomFilter.isLoading()) files.termBloomFilter.load(files, count);
         } catch (UncheckedIOException | DamagedIndexException e) {
             // A shortage is tried again, and damage has been remembered.
             LOG.debug("Cannot read the index's tags", e);
@@ -139,7 +137,6 @@ public final class Flusher {
             FlushRateLimiter spread = paceFor(frozen.memtable());
             if (!ingestInDoubt || !reopen(frozen).equals(frozen.head())) {
                 List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);
-                files.termBloomFilter.writeAhead(frozen.memtable().terms, frozen.head());
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }

@@ -50,11 +50,6 @@ public interface IndexStore extends AutoCloseable {
 
     Path folder();
 
-    /** Where the filter of all tags may be saved, if anywhere. It is no part of the store, nor of a checkpoint. */
-    default @Nullable Path termFilterFile() {
-        return null;
-    }
-
     <T> T get(byte[] key, Decoder<T> decoder);
 
     <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan);

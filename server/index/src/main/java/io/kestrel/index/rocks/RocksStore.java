@@ -99,11 +99,6 @@ public final class RocksStore implements IndexStore {
     }
 
     @Override
-    public Path termFilterFile() {
-        return folder.resolve("tag-filter");
-    }
-
-    @Override
     public <T> T get(byte[] key, Decoder<T> decoder) {
         return call(open -> decoder.decode(open.get(settings.reads, key)));
     }

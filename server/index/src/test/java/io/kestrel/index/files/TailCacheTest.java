@@ -12,7 +12,6 @@ import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.files.IndexFiles.Tail;
 import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Memtable;
-import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
@@ -38,11 +37,7 @@ class TailCacheTest {
                 null,
                 OptionalLong.empty());
 
-        tailCache.update(
-                flushed,
-                new TermBloomFilter(64, 0, new ChainHead(10, ChainHash.ZERO, 0), null),
-                true,
-                new FlushRateLimiter(1, () -> 1));
+        tailCache.update(flushed, new TermBloomFilter(64, 10), true, new FlushRateLimiter(1, () -> 1));
         tailCache.offer(tail);
 
         assertThat(tailCache.get(FAN, 20)).isNull();
