@@ -113,6 +113,14 @@ public interface Consensus extends AutoCloseable {
      */
     default void pauseFetching(Duration time) {}
 
+    /** After {@link #close}: what the next voter in this process may {@link #resume}, if anything. */
+    default @Nullable CatchUpPromise promiseToKeep() {
+        return null;
+    }
+
+    /** Before {@link #start}, and only if this process has held the data folder ever since the promise. */
+    default void resume(CatchUpPromise promise) {}
+
     NodeStatus.Role role();
 
     long term();

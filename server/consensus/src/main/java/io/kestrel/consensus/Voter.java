@@ -182,6 +182,19 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
+    public @Nullable CatchUpPromise promiseToKeep() {
+        Sealer sealer = context.sealer();
+        return CatchUpPromise.of(context.self().standing(), sealer.lastVote(), sealer.lastEntry());
+    }
+
+    @Override
+    public void resume(CatchUpPromise promise) {
+        if (!promise.isKeptBy(folder.bootVote())) return;
+        context.self().rejoin().raiseFloor(folder.bootVote().floor());
+        context.self().raiseTo(Standing.CATCHING_UP);
+    }
+
+    @Override
     public NodeStatus.Role role() {
         Raft raft = ticker.raft();
         if (ticker.leadingTerm() != 0) return NodeStatus.Role.LEADER;

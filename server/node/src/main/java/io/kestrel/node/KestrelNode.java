@@ -118,7 +118,10 @@ public final class KestrelNode implements AutoCloseable {
             runtime.close();
             replacing.set(false);
             if (cause instanceof Restart.SetAside) incidents.suffixSetAside();
-            runtime = assemble(cause);
+            runtime = assemble(
+                    cause instanceof Restart.SegmentsCopied copied
+                            ? copied.keeping(runtime.consensus().promiseToKeep())
+                            : cause);
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);
         }

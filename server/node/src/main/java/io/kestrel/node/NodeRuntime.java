@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -97,6 +98,8 @@ final class NodeRuntime implements AutoCloseable {
                 ? new ReadReplica(config, log, network, incidents, resync)
                 : ordering.open(config.consensus(), log, network, config.onFatal())));
         if (trusted) consensus.vouch(false);
+        if (cause instanceof Restart.SegmentsCopied copied && copied.promise() instanceof CatchUpPromise promise)
+            consensus.resume(promise);
         ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
 
         Workers workers = own(Workers.start(size.workerThreads(), new Failures(this::onDamage), config.onFatal()));
@@ -144,7 +147,7 @@ final class NodeRuntime implements AutoCloseable {
                 archive,
                 incidents,
                 cause instanceof Restart.SegmentsCopied copied ? copied.index() : null,
-                (segments, index) -> restart.accept(new Restart.SegmentsCopied(segments, index))));
+                (segments, index) -> restart.accept(new Restart.SegmentsCopied(segments, index, null))));
         CallCounters traffic = new CallCounters();
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(

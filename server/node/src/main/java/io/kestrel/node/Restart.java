@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.node.copy.VerifiedIndex;
 import io.kestrel.node.copy.VerifiedSegments;
@@ -15,7 +16,13 @@ sealed interface Restart {
 
     /** Raft cannot be told that its log has grown, so copied segments are put in place while it is stopped. */
     record SegmentsCopied(
-            VerifiedSegments segments, @Nullable VerifiedIndex index) implements Restart {}
+            VerifiedSegments segments,
+            @Nullable VerifiedIndex index,
+            @Nullable CatchUpPromise promise) implements Restart {
+        SegmentsCopied keeping(@Nullable CatchUpPromise kept) {
+            return new SegmentsCopied(segments, index, kept);
+        }
+    }
 
     record NewHistory(HistoryChange change) implements Restart {}
 }

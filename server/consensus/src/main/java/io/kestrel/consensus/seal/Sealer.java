@@ -98,6 +98,16 @@ public final class Sealer implements AutoCloseable {
         else write();
     }
 
+    /** Known even if no seal is kept. Nothing later has left this node. */
+    public synchronized Vote lastVote() {
+        return vote;
+    }
+
+    /** Known even if no seal is kept. Nothing later has been acknowledged. */
+    public synchronized LogPoint lastEntry() {
+        return lastEntry;
+    }
+
     /** What the disk has forgotten, if the seal that this process found proves it to be an old one. */
     public @Nullable String forgotten() {
         return forgotten;
