@@ -18,7 +18,8 @@ public final class CatchUpPromise {
 
     /** Null unless the floor covers every entry that the voter may have acknowledged. Then nothing rests on its log. */
     static @Nullable CatchUpPromise of(Standing standing, Vote lastStored, LogPoint lastEntry) {
-        boolean covered = lastEntry.index() <= lastStored.floor().index() && !lastEntry.isAfter(lastStored.floor());
+        LogPoint floor = lastStored.floor();
+        boolean covered = floor.index() > 0 && lastEntry.index() <= floor.index() && !lastEntry.isAfter(floor);
         return standing == Standing.CATCHING_UP && covered ? new CatchUpPromise(lastStored) : null;
     }
 
