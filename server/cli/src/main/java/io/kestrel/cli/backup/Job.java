@@ -8,7 +8,6 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Progress;
 import io.kestrel.log.backup.BackupException;
 import io.kestrel.log.batch.Batch;
-import io.kestrel.node.archive.ArchiveHealth;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -62,6 +61,6 @@ final class Job {
         String advice =
                 place instanceof ArchiveLocation.Folder ? " Check the path, its permissions and the free space." : "";
         return new CommandFailure(
-                ExitCode.FAILED, "Cannot go on with " + place + ": " + ArchiveHealth.explain(cause) + advice);
+                ExitCode.FAILED, "Cannot go on with " + place + ": " + ArchiveException.explain(cause) + advice);
     }
 }

@@ -3,15 +3,12 @@ package io.kestrel.node.archive;
 import io.kestrel.archive.ArchiveException;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.config.ArchiveOptions;
-import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,19 +71,8 @@ public final class ArchiveHealth {
 
     void onFailure(Part part, Throwable failure) {
         String warning = "The archive in %s cannot be kept current with the %s: %s"
-                .formatted(options.location(), part.words, explain(failure));
+                .formatted(options.location(), part.words, ArchiveException.explain(failure));
         if (remember(part, warning)) LOG.warn("{}", warning);
-    }
-
-    /** The message of a file's exception is often just its path. */
-    public static String explain(Throwable failure) {
-        boolean speaks = failure instanceof FileSystemException file
-                ? file.getFile() == null
-                : failure instanceof ArchiveException
-                        || failure instanceof CancellationException
-                        || failure.getClass() == IOException.class;
-        String text = speaks ? String.valueOf(failure.getMessage()) : failure.toString();
-        return text.endsWith(".") ? text : text + ".";
     }
 
     public List<String> warnings() {

@@ -1,5 +1,6 @@
 package io.kestrel.node.archive;
 
+import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.ArchivedIndex;
 import io.kestrel.archive.ArchivedIndexes;
 import io.kestrel.index.ContentCheck;
@@ -36,7 +37,7 @@ public final class IndexRestorer {
         try {
             checkpoints.addAll(indexes.list());
         } catch (IOException failure) {
-            warn.accept("The index checkpoints cannot be listed: " + ArchiveHealth.explain(failure));
+            warn.accept("The index checkpoints cannot be listed: " + ArchiveException.explain(failure));
         }
     }
 
@@ -63,7 +64,7 @@ public final class IndexRestorer {
                 return checkpoint.end().position();
             } catch (IOException | RuntimeException failure) {
                 warn.accept("The index checkpoint at position %,d is not used: %s"
-                        .formatted(checkpoint.end().position(), ArchiveHealth.explain(failure)));
+                        .formatted(checkpoint.end().position(), ArchiveException.explain(failure)));
                 Disk.deleteTree(staging);
             }
         }

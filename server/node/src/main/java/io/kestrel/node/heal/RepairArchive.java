@@ -1,11 +1,11 @@
 package io.kestrel.node.heal;
 
 import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.ArchivedEntries;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.batch.LogEntry;
-import io.kestrel.node.archive.ArchiveHealth;
 import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -66,7 +66,7 @@ final class RepairArchive {
                 }
             }
         } catch (ExecutionException failure) {
-            report(request, ArchiveHealth.explain(Objects.requireNonNullElse(failure.getCause(), failure)));
+            report(request, ArchiveException.explain(Objects.requireNonNullElse(failure.getCause(), failure)));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         } finally {

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /** One process of the floor. {@link Floor} sends it commands on standard input, and gets one line back for each. */
 public final class FloorNode implements CommitListener {
+    /** The load runs in the leader and cannot follow another, so a stall must show as a wait and not as an election. */
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
+
     private final SegmentLog log;
     private final Consensus consensus;
     private final FloorLoad load;
@@ -40,7 +43,10 @@ public final class FloorNode implements CommitListener {
         Files.createDirectories(folder);
         log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults());
         PeerNetwork network = PeerNetwork.open(PeerOptions.of("floor", new Member(id, address, "", "", true), address));
-        consensus = Consensus.open(ConsensusOptions.of(folder, voters), log, network, FloorNode::halt);
+        ConsensusOptions options = ConsensusOptions.of(folder, voters)
+                .withElectionTimeout(LONGEST_STALL)
+                .withDiskStallLimit(LONGEST_STALL);
+        consensus = Consensus.open(options, log, network, FloorNode::halt);
         load = new FloorLoad(consensus, seed);
     }
 
