@@ -184,6 +184,8 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     @Override
     public @Nullable CatchUpPromise promiseToKeep() {
         Sealer sealer = context.sealer();
+        // It counts by its seal instead, which no barrier would expire if the next voter resumed without finding it.
+        if (sealer.hasSealed()) return null;
         return CatchUpPromise.of(context.self().standing(), sealer.lastVote(), sealer.lastEntry());
     }
 

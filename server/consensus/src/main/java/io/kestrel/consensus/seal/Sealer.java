@@ -36,6 +36,7 @@ public final class Sealer implements AutoCloseable {
     private LogPoint inherited = LogPoint.START;
     private boolean confirmed;
     private boolean closed;
+    private boolean hasSealed;
     private @Nullable FileChannel channel;
     private volatile @Nullable Path kept;
     private volatile String state = "none yet";
@@ -108,6 +109,11 @@ public final class Sealer implements AutoCloseable {
         return lastEntry;
     }
 
+    /** Whether this process has kept a seal at any time. */
+    public synchronized boolean hasSealed() {
+        return hasSealed;
+    }
+
     /** What the disk has forgotten, if the seal that this process found proves it to be an old one. */
     public @Nullable String forgotten() {
         return forgotten;
@@ -170,6 +176,7 @@ public final class Sealer implements AutoCloseable {
             writeTo(channel);
             Files.move(draft, own, StandardCopyOption.ATOMIC_MOVE);
             kept = own;
+            hasSealed = true;
             state = "kept in " + directory.path();
         } catch (IOException e) {
             giveUp(e.toString());
