@@ -22,13 +22,20 @@ final class Model {
         FLOOR_WITHOUT_TERM,  // a floor does not raise the node's term
         STANDS_BELOW_FLOOR,  // a node may stand although its own log is below its floor
         HEARS_UNCOMMITTED,   // a laggard counts once its barrier is written
-        HEARS_WITHOUT_FLOOR  // a laggard counts once its barrier is committed, and promises nothing
+        HEARS_WITHOUT_FLOOR, // a laggard counts once its barrier is committed, and promises nothing
+        RESUMES_UNHEARD,     // a process with a floor resumes although it has not heard of its barrier
+        RESUMES_PAST_FLOOR,  // it resumes although its log had passed its floor
+        RESUMES_WITHOUT_VOTE, // it resumes although its disk has forgotten its vote
+        RESUMES_WITHOUT_FLOOR, // it resumes although its disk has forgotten its floor
+        RESUMES_WITH_SEAL    // it resumes although it keeps a seal
     }
 
     int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
     /** The successive memberships, as bit sets of nodes. */
     int[] groups;
     boolean reads, seals, floors;
+    /** Whether a laggard may restart within its process and go on counting, and whether its seal may be out of sight then. */
+    boolean resumes, hides;
     /** How many nodes may have a second machine. */
     int movers;
     Flaw flaw = Flaw.NONE;
@@ -105,10 +112,13 @@ final class Model {
         Campaign edit(int c) { return campaigns[c] = campaigns[c].copy(); }
     }
 
-    /** REBOOT loses the seal and RESTART keeps it. LEAVE goes on with a copy of the disk on another machine, and RETURN goes back. */
-    enum Kind { STAND, VOTE, WIN, PROPOSE, APPEND, COMMIT, REBOOT, ROLLBACK, WIPE, INHERIT, CHANGE, READ, ECHO, RESTART, LEAVE, RETURN, FLOOR, HEAR }
+    /**
+     * REBOOT loses the seal and RESTART keeps it. LEAVE goes on with a copy of the disk on another machine, and RETURN goes back.
+     * RESUME restarts within the process. HIDE does so while the seal can be neither seen nor removed, until a RETURN.
+     */
+    enum Kind { STAND, VOTE, WIN, PROPOSE, APPEND, COMMIT, REBOOT, ROLLBACK, WIPE, INHERIT, CHANGE, READ, ECHO, RESTART, LEAVE, RETURN, FLOOR, HEAR, RESUME, HIDE }
 
-    /** arg is a term (STAND, INHERIT), an index (APPEND, FLOOR, HEAR) or a log (ROLLBACK). */
+    /** arg is a term (STAND, INHERIT), an index (APPEND, FLOOR, HEAR, RESUME) or a log (ROLLBACK). */
     record Step(Kind kind, int node, int campaign, long arg) {}
 
     /** Just after the founding. Nodes that are to be added later start empty and marked. */
@@ -174,6 +184,7 @@ final class Model {
                 out.accept(new Step(Kind.INHERIT, n, -1, x.term + 1));
         }
         out.accept(new Step(Kind.REBOOT, n, -1, 0));
+        if (resumes && mayResume(x)) resumeSteps(s, n, out);
         if (seals && sealOf(x) != NO_SEAL) {
             out.accept(new Step(Kind.RESTART, n, -1, 0));
             if (x.away != null ? movers > 0 : Arrays.stream(s.nodes).filter(p -> p.away != null).count() < movers)
@@ -198,6 +209,24 @@ final class Model {
                 for (int k = Logs.len(c.log); c.won() && Logs.writer(c.log, k) == c.id; k--)
                     out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(c.log, k)));
         }
+    }
+
+    private boolean mayResume(Node x) {
+        boolean covered = Logs.len(x.log) <= x.floor % 16 && Logs.lastId(x.log) <= x.floor;
+        return x.floor > 0 && (covered || flaw == Flaw.RESUMES_PAST_FLOOR)
+            && (x.standing == Standing.CATCHING_UP || flaw == Flaw.RESUMES_UNHEARD && doubtful(x))
+            && (sealOf(x) == NO_SEAL || flaw == Flaw.RESUMES_WITH_SEAL);
+    }
+
+    /** Its log has grown by committed entries, or damage has cut it. That damage is not counted among the M bad disks. */
+    private void resumeSteps(State s, int n, Consumer<Step> out) {
+        Node x = s.nodes[n];
+        int len = Logs.len(x.log);
+        for (int k = 0; k <= len; k++) out.accept(new Step(Kind.RESUME, n, -1, k));
+        for (int i = 0; i < s.campaigns.length; i++)
+            for (int k = len + 1; k <= s.campaigns[i].commit && Logs.prefix(s.campaigns[i].log, len) == x.log; k++)
+                out.accept(new Step(Kind.RESUME, n, i, k));
+        if (hides && sealOf(x) != NO_SEAL) out.accept(new Step(Kind.HIDE, n, -1, 0));
     }
 
     /** The point that this process's seal names: its last entry if it is confirmed, and otherwise what it inherited. */
@@ -321,6 +350,20 @@ final class Model {
             }
             case REBOOT -> boot(s, n, NO_SEAL);
             case RESTART -> boot(s, n, sealOf(x));
+            case RESUME -> {
+                boolean damaged = k < Logs.len(x.log);
+                x.log = Logs.prefix(c == null ? x.log : c.log, k);
+                x.lost |= damaged;
+                if (flaw == Flaw.RESUMES_WITHOUT_VOTE) x.votedIn = 0;
+                if (flaw == Flaw.RESUMES_WITHOUT_FLOOR) x.floor = 0;
+                boot(s, n, damaged ? NO_SEAL : sealOf(x));
+                x.standing = Standing.CATCHING_UP;
+            }
+            case HIDE -> {
+                x.away = left(x);
+                boot(s, n, NO_SEAL);
+                x.standing = Standing.CATCHING_UP;
+            }
             case LEAVE -> {
                 x.away = left(x);
                 boot(s, n, NO_SEAL);
@@ -461,7 +504,7 @@ final class Model {
     String describe(State before, Step step, State after) {
         String what = step.kind + " " + (char) ('A' + step.node);
         if (step.campaign >= 0) what += " (term " + before.campaigns[step.campaign].term() + ")";
-        if (step.kind == Kind.APPEND || step.kind == Kind.FLOOR || step.kind == Kind.HEAR) what += " to " + step.arg;
+        if (step.kind == Kind.APPEND || step.kind == Kind.FLOOR || step.kind == Kind.HEAR || step.kind == Kind.RESUME) what += " to " + step.arg;
         StringBuilder line = new StringBuilder(String.format("  %-24s", what));
         for (int n = 0; n < voters; n++) {
             Node x = after.nodes[n];

@@ -28,4 +28,16 @@ for cluster in "voters=ABC" "voters=ABC movers=3" "voters=ABC m=0" "voters=ABCD 
 done
 check exhaust terms=2 perTerm=1 log=2 reads=0 floors=0 movers=1 bits=30
 check exhaust terms=2 perTerm=1 log=2 reads=0 bits=30
+
+# A laggard that restarts within its process.
+for flaw in RESUMES_UNHEARD RESUMES_PAST_FLOOR RESUMES_WITHOUT_VOTE RESUMES_WITHOUT_FLOOR; do breaks resumes=1 movers=3 flaw=$flaw; done
+hidden="resumes=1 hides=1 file=scripts/resumes-with-seal.txt"
+check script $long $hidden flaw=RESUMES_WITH_SEAL expect=loss
+check script $long $hidden
+# While no seal is hidden, even a laggard that keeps one may resume. That allows every step that the rule does, and more.
+for cluster in "voters=ABC" "voters=ABC movers=3" "voters=ABCDE m=1 movers=5" "voters=ABCDE m=2 movers=5" \
+  "voters=ABC,ABCD,BCD movers=2" "voters=ABC,ABCD,ABCDE movers=2"; do
+  check walk $cluster terms=5 perTerm=6 log=9 walks=1000000 resumes=1 flaw=RESUMES_WITH_SEAL
+done
+check exhaust terms=2 perTerm=1 log=2 reads=0 bits=30 resumes=1 flaw=RESUMES_WITH_SEAL
 exit $status

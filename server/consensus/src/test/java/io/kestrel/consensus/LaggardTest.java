@@ -83,6 +83,47 @@ class LaggardTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void theLeaderDiesWhileTheLaggardRestartsWithinItsProcess(int voters) {
+        try (var cluster = TestCluster.founded(directory, voters)) {
+            cluster.commit(BACKLOG);
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+
+            laggard.reopen(() -> {
+                leader.kill();
+                cluster.running().stream().limit(voters / 2 - 1).forEach(TestNode::kill);
+            });
+
+            assertThat(laggard.consensus().details()).containsEntry("standing", "catching_up");
+            assertThat(laggard.consensus().confirmed()).isFalse();
+            cluster.wires.mend();
+            cluster.commit("sold");
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    @Test
+    void aLaggardWhoseVoteIsLostDuringThatRestartDoesNotCount() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+
+            laggard.reopen(() -> {
+                cluster.nodes.forEach(TestNode::kill);
+                List.of("vote", "vote-copy").forEach(file -> TestCluster.flipByte(laggard.directory.resolve(file), 20));
+            });
+
+            assertThat(laggard.consensus().details()).containsEntry("standing", "lost_data");
+        }
+    }
+
     @Test
     void theFloorIsOnDiskAndOutlastsARestart() {
         try (var cluster = TestCluster.founded(directory, 3)) {

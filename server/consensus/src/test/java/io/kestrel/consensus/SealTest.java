@@ -155,6 +155,73 @@ class SealTest {
         }
     }
 
+    @Test
+    void theLeaderDiesWhileASealedLaggardRestartsWithinItsProcess() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            leaveBehind(cluster, laggard);
+
+            laggard.reopen(leader::kill);
+            cluster.wires.mend();
+
+            cluster.commit("sold");
+            cluster.awaitAllConfirmed();
+        }
+    }
+
+    /** A process that resumes is never named as an unsealed start, so nothing would expire a seal that it failed to keep up. */
+    @Test
+    void aSealExpiresIfItIsOutOfSightWhileALaggardRestartsWithinItsProcess() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            TestNode stale = cluster.others(leader).getLast();
+            leaveBehind(cluster, laggard);
+            Path copy = directory.resolve("copy");
+            laggard.reopen(() -> {
+                TestCluster.copy(laggard.directory, copy);
+                laggard.tuning = options -> options.withSeals(new SealDirectory(Path.of("/dev/null/seals")));
+            });
+            cluster.wires.mend();
+            cluster.awaitAllConfirmed();
+            cluster.commit("a");
+            cluster.await("the barrier to spread", () -> stale.stored().contains("a"));
+            stale.stop();
+            cluster.commit("sold");
+            cluster.nodes.forEach(TestNode::kill);
+
+            rollBackInPlace(laggard, copy);
+            laggard.tuning = options -> options;
+            awaitStanding(cluster, laggard.start(), "sealed");
+            stale.start();
+
+            assertNoneIsElected(cluster, List.of(laggard, stale));
+            leader.start();
+            cluster.awaitAllConfirmed();
+            assertThat(stale.stored()).contains("sold");
+        }
+    }
+
+    /** As a snapshot of the volume would: the folders stay the same. */
+    private static void rollBackInPlace(TestNode node, Path copy) throws IOException {
+        try (Stream<Path> files = Files.walk(node.directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) Files.delete(file);
+        }
+        try (Stream<Path> files = Files.walk(copy)) {
+            for (Path file : files.filter(Files::isRegularFile).toList())
+                Files.copy(file, node.directory.resolve(copy.relativize(file)));
+        }
+    }
+
+    /** It restarts with its seal, and hears of its barrier, but the backlog never reaches it. */
+    private static void leaveBehind(TestCluster cluster, TestNode node) {
+        node.kill();
+        for (int i = 0; i < 30; i++) cluster.commit("e" + i);
+        cluster.wires.dropLargePacketsTo(node.address);
+        awaitStanding(cluster, node.start(), "catching_up");
+    }
+
     /** Runs the node with an empty disk and a memory of its own, and then stops it. Its first machine is left as it was. */
     static void onAnotherMachine(TestCluster cluster, TestNode node, Path directory, Consumer<TestNode> work) {
         Path memory = SealDirectory.usual().path().resolve("test-" + directory.getFileName());

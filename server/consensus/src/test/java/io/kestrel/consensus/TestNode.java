@@ -103,17 +103,26 @@ final class TestNode {
     }
 
     TestNode start() {
-        return start(null);
+        return start(null, null);
     }
 
     /** Waits until this node asks to be restarted into a new history, and does that, as a node would. */
     void changeHistory() {
         HistoryChange change = Eventually.result(applied().historyChange);
         stop();
-        start(change);
+        start(change, null);
     }
 
-    private TestNode start(@Nullable HistoryChange change) {
+    /** Restarts within its process, as a node does to put copied segments in place. */
+    void reopen(Runnable meanwhile) {
+        Consensus before = consensus();
+        stop();
+        CatchUpPromise promise = before.promiseToKeep();
+        meanwhile.run();
+        start(null, promise);
+    }
+
+    private TestNode start(@Nullable HistoryChange change, @Nullable CatchUpPromise promise) {
         Member self = new Member(id, address, id + ":grpc", id + ":http", true);
         Path folder = disk.apply(directory);
         if (!cluster.keepsSeals) loseSeal();
@@ -127,6 +136,7 @@ final class TestNode {
             boolean trusted = change != null && Consensus.changeHistory(change, cluster.options(folder), log, network);
             Consensus consensus = Consensus.open(tuning.apply(cluster.options(folder)), log, network, fatal::add);
             if (trusted) consensus.vouch(false);
+            if (promise != null) consensus.resume(promise);
             Applied applied = new Applied(log.chainAt(consensus.bootIndex()));
             process = new Running(log, network, consensus, applied);
             consensus.start(applied);
