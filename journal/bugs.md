@@ -178,3 +178,5 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - An archive on a share that was not mounted began again on the local disk, and the status called it current. Found by reading. `ArchiveTest.anArchiveThatHasVanishedIsReportedAndNotBegunAgainUnasked`
 - After a restart on full cores, a secure cluster committed next to nothing for a minute, and answered late. The JDK's cipher between peers and the way of an HTTP request [waited for the compilers](starved-cores.md#a-restart-on-full-cores). Found by `torture --secure --rate 10000`. `MutualTlsTest.boringSslIsUsedWhereItLoads`, `CompilerPriorityTest`
 - `kestrel member add` gave up if the leader changed more than ten seconds into the copy, since its time for asking again ran from its start. `RetryBudgetTest`
+- A wiped voter stopped counting when it restarted itself to put copied segments in place. If the leader of three died just then, nothing committed until it returned. It now [keeps its promise](seal-and-floor.md#a-restart-after-a-copy) over that restart. Found by `ShortTortureTest` on two cores, seed 741140831. `RestartAfterCopyTest`, `LaggardTest.theLeaderDiesWhileTheLaggardRestartsWithinItsProcess`
+- The first form of that fix could lose an acknowledged entry. A seal that was out of reach during the restart never expired, and later passed an old disk for a whole one. A voter that keeps a seal now carries no promise. Found in review, and shown in the model. `SealTest.aSealExpiresIfItIsOutOfSightWhileALaggardRestartsWithinItsProcess`

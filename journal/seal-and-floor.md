@@ -60,4 +60,34 @@ Three voters with 4.8 million events, on one busy machine, a few runs each:
 - The first model had shown that hearing of one's barrier is enough, with no promise. That stopped being true when seals came.
 - The first floor was taken from any peer. The fuzz test gave a sole voter one that no log would ever reach.
 
+## A restart after a copy
+
+**Problem.** `ShortTortureTest` broke `MAJORITY_CARRIES_ON` on two cores (`b6d0de9b`, seed 741140831). A wiped voter had heard of its barrier, and so counted. It then restarted within
+its process to put [copied segments](copying-files.md) in place, and the leader was killed at that moment. The voter came back as one that has lost data. With no leader it could get no new barrier.
+
+**Choice.** The process carries the standing over that restart, in memory (`CatchUpPromise`). It has held the folder's lock all along, so the node has run nowhere else. The boot id is new,
+and only a new barrier confirms it. There are four conditions, and the model loses an entry without any one of them.
+
+| Condition | What would go wrong without it |
+|---|---|
+| It had heard of its barrier, and has a floor. | A floor alone says nothing of what the node promised before it was wiped. |
+| Its floor covers all that was in its log. | Opening the log may cut off a damaged end, with entries that it had acknowledged. |
+| The disk still has its vote and its floor. | It could vote twice in a term, or for a log that lacks a committed entry. |
+| It kept no seal. One that did counts by its seal instead. | See the wrong guess below. |
+
+**Wrong guess.** The first form (`84173cb4`) lacked the last condition, and passed a review by reading. A barrier never names a process that is catching up as an unsealed start. So if the seal's folder
+was out of reach at that restart, the seal was neither kept up, nor removed, nor expired. Once the folder was back and the disk had been rolled back in place, the old disk counted at once.
+That elected a voter which lacked an acknowledged entry, in the model and on JRaft over sockets.
+
+**Evidence.**
+
+- [The model](paths/rejoin-seal/README.md#a-restart-within-the-process) found nothing else, in 6,000,000 walks with three to five voters and one small exhaustive search.
+- `RestartAfterCopyTest` runs three whole nodes, and cuts off the leader inside that restart. Without the promise, nothing commits in its 60 s.
+- Seven clauses of `CatchUpPromise` and two lines of `Voter.resume` were taken out in turn, and each failed a test. Comparing the floor's index as well as its term is slack: by reasoning, the order of logs is enough.
+- Seed 741140831 ran on two cores once on `84173cb4` and once with the last condition added, and passed both times. The segments went into the log 1.0 and 1.7 s after the leader was killed,
+  and the fault ended, with commits flowing, 1.7 and 2.1 s after the kill. A seed fixes the faults but not their timing.
+- By reading only: a start that is repeated for a full disk offers the same promise again. That is safe because no step that writes comes after the voter has been started.
+
+**Left.** A voter whose log has passed its floor, as after an earlier round of segments, still needs a new barrier. So does one whose seal has expired.
+
 What still waits is in [the guarantees](../docs/guarantees.md#where-the-cluster-waits).

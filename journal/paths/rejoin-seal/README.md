@@ -2,7 +2,7 @@
 
 [The extended model](../rejoin-extended/README.md), plus rules 6 to 9 of `io.kestrel.consensus.rejoin`. A process can now restart with its seal, and a node can
 leave for another machine and return to the first, whose disk and seal are as it left them. That return counts as one of the M bad disks. `./run.sh` repeats every
-search in about a quarter of an hour; `results.txt` has its output, with a trace for each removed rule.
+search in about twenty minutes; `results.txt` has its output, with a trace for each removed rule.
 
 ## Without each rule
 
@@ -39,5 +39,21 @@ alone, with no majority of copies, which allows more than the store does.
 
 Two larger searches overflowed a table of 268M states, having found nothing: floors together with a second machine, and two entries a term. So the exhaustive bounds
 are small, and smaller than the scripted cases need.
+
+## A restart within the process
+
+With `resumes=1`, a laggard that has heard of its barrier may [restart and go on counting](../../seal-and-floor.md#a-restart-after-a-copy), with a new boot id and only the term that
+its disk shows. Meanwhile its log may grow by committed entries, changes of membership among them, or be cut anywhere by damage, which does not count among the M bad disks.
+
+| Without this condition, an entry is lost | Found by |
+|---|---|
+| It has heard of its barrier | random walks |
+| Its floor covers its log | random walks |
+| Its disk still has its vote | random walks |
+| Its disk still has its floor | random walks |
+| It keeps no seal | a script, in which the seal is out of sight at the restart (`hides=1`) |
+
+Nothing was lost in 1,000,000 walks for each of six clusters: 3 voters with and without second machines, 5 with M = 1 and 2, 3 → 4 → 3 and 3 → 4 → 5. Nor in an exhaustive search of 3 voters
+with the bounds 2 / 1 / 2, which has 32M states. These searches hide no seal, and let a laggard resume even if it keeps one, which allows more than the store does.
 
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.
