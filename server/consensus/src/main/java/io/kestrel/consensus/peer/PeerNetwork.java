@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -42,6 +43,9 @@ public final class PeerNetwork implements AutoCloseable {
     private static final int MAX_INCOMING = 4096;
     /** Each costs a thread until it has introduced itself, or the silence limit ends it. */
     private static final int MAX_STRANGERS = 256;
+
+    /** Each has megabytes of answers waiting to be sent, and read replicas may start by the hundred. The rest try later. */
+    static final int MAX_COPYING_REPLICAS = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 1, 32);
 
     /** Each lane to a peer is a connection of its own, so that no lane queues behind another. */
     public enum Lane {
@@ -75,6 +79,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final Set<InboundConnection> incoming = ConcurrentHashMap.newKeySet();
     private final PreAuthConnections<InboundConnection> strangers =
             new PreAuthConnections<>(MAX_STRANGERS, stranger -> stranger.link.close());
+    private final Set<InboundConnection> copyingReplicas = new HashSet<>();
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
     private final LongAdder sentBytes = new LongAdder();
     private volatile @Nullable UUID history;
@@ -311,7 +316,9 @@ public final class PeerNetwork implements AutoCloseable {
         try {
             connection.run(hello(history, Lane.CALLS), peer -> {
                 strangers.leave(connection);
-                return objectionTo(peer);
+                if (objectionTo(peer) instanceof String objection) return objection;
+                boolean copies = peer.lane() == Lane.FILES && !peer.member().voter();
+                return copies && !admitCopyingReplica(connection) ? "too many read replicas are copying files" : null;
             });
         } catch (IOException e) {
             LOG.debug("A peer's connection ended: {}", e.getMessage());
@@ -319,10 +326,20 @@ public final class PeerNetwork implements AutoCloseable {
             connection.link.close();
             incoming.remove(connection);
             strangers.leave(connection);
+            synchronized (copyingReplicas) {
+                copyingReplicas.remove(connection);
+            }
         }
         Hello peer = connection.peer();
         if (peer != null && peer.lane() == Lane.CONTROL && peer.history() != null && objectionTo(peer) == null) {
             onControlLaneClosed.accept(peer.member().id());
+        }
+    }
+
+    private boolean admitCopyingReplica(InboundConnection connection) {
+        synchronized (copyingReplicas) {
+            if (copyingReplicas.size() < MAX_COPYING_REPLICAS) copyingReplicas.add(connection);
+            return copyingReplicas.contains(connection);
         }
     }
 

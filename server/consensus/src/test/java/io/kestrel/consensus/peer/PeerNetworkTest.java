@@ -41,7 +41,11 @@ class PeerNetworkTest {
     private final AtomicInteger handled = new AtomicInteger();
 
     private PeerNetwork open(String cluster, String address, UnaryOperator<PeerOptions> tuning) {
-        Member self = new Member("n" + opened.size(), address, "grpc", "http", true);
+        return open(cluster, address, true, tuning);
+    }
+
+    private PeerNetwork open(String cluster, String address, boolean voter, UnaryOperator<PeerOptions> tuning) {
+        Member self = new Member("n" + opened.size(), address, "grpc", "http", voter);
         PeerNetwork network = PeerNetwork.open(
                 tuning.apply(PeerOptions.of(cluster, self, address).withSockets(wires.socketsOf(address))));
         network.serve(ECHO, request -> {
@@ -225,6 +229,28 @@ class PeerNetworkTest {
         }
         assertThat(handled).hasValue(0);
         awaitEcho(open(), b);
+    }
+
+    @Test
+    void onlyAFewReadReplicasMayCopyFilesAtOnceButAVoterAlwaysMay() {
+        PeerNetwork source = open();
+        List<PeerNetwork> replicas = IntStream.rangeClosed(0, PeerNetwork.MAX_COPYING_REPLICAS)
+                .mapToObj(_ -> open("test", Ports.freeAddress(), false, UnaryOperator.identity()))
+                .toList();
+        PeerNetwork last = replicas.getLast();
+        for (PeerNetwork replica : replicas)
+            assertThat(getsAFile(replica, source)).isEqualTo(!replica.equals(last));
+
+        assertThat(getsAFile(open(), source)).isTrue();
+        awaitEcho(last, source);
+
+        replicas.getFirst().hangUp(at(source), PeerNetwork.Lane.FILES);
+        Eventually.until("its turn", () -> getsAFile(last, source));
+    }
+
+    private static boolean getsAFile(PeerNetwork from, PeerNetwork to) {
+        return result(from.call(at(to), PeerNetwork.Lane.FILES, ECHO, HI, Eventually.LIMIT)
+                .handle((reply, _) -> reply != null));
     }
 
     @Test
