@@ -28,7 +28,7 @@
  *   <li><b>Hearing.</b> A process that hears from any voter that its barrier has committed takes that as its floor, and is
  *       no longer discounted. It is then as safe as one that holds the barrier, though it serves nothing until it does.
  *       It keeps that standing while it restarts within its process to put copied segments in place, if its floor covers
- *       its log and its vote is still on disk.
+ *       its log, its vote is still on disk, and it has kept no seal.
  * </ol>
  *
  * <p>{@link Rejoin} applies them for one process.
