@@ -112,7 +112,7 @@ final class LogCompression {
         long repairs = log.repair().repairedSegments();
         if (repairs != repairsSeen) knownCompressed.clear();
         repairsSeen = repairs;
-        var throttle = new ReadThrottle(() -> BYTES_PER_SECOND, REST_FACTOR, () -> !mayWork());
+        var throttle = new ReadThrottle(() -> BYTES_PER_SECOND, () -> REST_FACTOR, () -> !mayWork());
         List<Segment> finished = log.compressor().finishedBy(committedIndex.getAsLong());
         for (Segment segment : finished.subList(0, Math.max(0, finished.size() - NEWEST_LEFT_PLAIN))) {
             if (knownCompressed.contains(segment) || !isOldEnough(segment)) continue;

@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Healing implements AutoCloseable {
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long VERIFY_BYTES_PER_SECOND = 256 << 20;
-    /** The scrubber works for at most a tenth of the time. */
-    private static final int SCRUB_REST_FACTOR = 9;
 
     private record Watchers(Consensus consensus, ChainVerifier chain, Scrubber scrubber) {}
 
@@ -179,7 +177,7 @@ public final class Healing implements AutoCloseable {
     private Verification verifyNow() {
         try {
             if (stopping || !(watchers instanceof Watchers started)) throw Unavailable.notReady();
-            var throttle = new ReadThrottle(() -> VERIFY_BYTES_PER_SECOND, 0, () -> stopping);
+            var throttle = new ReadThrottle(() -> VERIFY_BYTES_PER_SECOND, () -> 0, () -> stopping);
             List<String> found = started.scrubber().pass(throttle);
             boolean whole = repairer.mendAll(true);
             Fingerprint agreed = started.chain().agreeNow();
@@ -205,7 +203,7 @@ public final class Healing implements AutoCloseable {
 
     private long scrub(Scrubber scrubber, ScrubRate pace, ScrubBookmark bookmark) {
         try {
-            scrubber.pass(new ReadThrottle(pace, SCRUB_REST_FACTOR, () -> stopping), bookmark);
+            scrubber.pass(new ReadThrottle(pace, pace::restFactor, () -> stopping), bookmark);
             pace.onPassEnded();
         } catch (CancellationException stopped) {
             return Loop.UNTIL_SIGNALLED;

@@ -42,7 +42,16 @@ final class ScrubRate implements LongSupplier {
             lookedNanos += elapsedNanos;
             lookedHead += grown;
         }
-        return quiet && hurriedPassesLeft > 0 ? HURRY_FACTOR * usualBytesPerSecond : usualBytesPerSecond;
+        return hurries() ? HURRY_FACTOR * usualBytesPerSecond : usualBytesPerSecond;
+    }
+
+    /** It works for at most a tenth of the time. That would halve the hurried rate, so then it may work for a third. */
+    int restFactor() {
+        return hurries() ? 2 : 9;
+    }
+
+    private boolean hurries() {
+        return quiet && hurriedPassesLeft > 0;
     }
 
     void onPassEnded() {

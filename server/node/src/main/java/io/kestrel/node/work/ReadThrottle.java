@@ -4,6 +4,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -13,14 +14,14 @@ public final class ReadThrottle implements LongConsumer {
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final LongSupplier bytesPerSecond;
-    private final int restFactor;
+    private final IntSupplier restFactor;
     private final BooleanSupplier stopping;
     private long resumedNanos = System.nanoTime();
     private long paidUntilNanos = System.nanoTime();
     private long bytes;
 
     /** @param restFactor it also rests this many times as long as it took, so it yields when the cores or the disk are short */
-    public ReadThrottle(LongSupplier bytesPerSecond, int restFactor, BooleanSupplier stopping) {
+    public ReadThrottle(LongSupplier bytesPerSecond, IntSupplier restFactor, BooleanSupplier stopping) {
         this.restFactor = restFactor;
         this.bytesPerSecond = bytesPerSecond;
         this.stopping = stopping;
@@ -32,7 +33,7 @@ public final class ReadThrottle implements LongConsumer {
         bytes += bytesRead;
         long nowNanos = System.nanoTime();
         long forBytesNanos = (long) (1e9 * (double) bytesRead / (double) bytesPerSecond.getAsLong());
-        long forWorkNanos = restFactor * Math.min(nowNanos - resumedNanos, LONGEST_NAP_NANOS);
+        long forWorkNanos = restFactor.getAsInt() * Math.min(nowNanos - resumedNanos, LONGEST_NAP_NANOS);
         paidUntilNanos = Math.max(paidUntilNanos, nowNanos) + Math.max(forBytesNanos, forWorkNanos);
         while (!stopping.getAsBoolean()) {
             resumedNanos = System.nanoTime();

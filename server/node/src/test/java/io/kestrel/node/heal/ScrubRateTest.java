@@ -22,6 +22,19 @@ class ScrubRateTest {
         }
     }
 
+    @Test
+    void itRestsLessOnlyWhileItHurries() {
+        afterASecondOf(200_000);
+        assertThat(pace.restFactor()).isEqualTo(9);
+
+        afterASecondOf(100);
+        assertThat(pace.restFactor()).isEqualTo(2);
+
+        pace.onPassEnded();
+        pace.onPassEnded();
+        assertThat(pace.restFactor()).isEqualTo(9);
+    }
+
     private long afterASecondOf(long events) {
         head += events;
         nanos += 1_000_000_000;
