@@ -169,3 +169,58 @@ ran on another such machine. Both take half of the default 60 s. The host was bu
 | Cores for 100,000 a second, clients included | 14 (10) | **18.3; 19.9; 20.0** | **16.4; 13.9** | **58; 58; 36** |
 | The leader's memory (MiB) | 8,192 | 7,127; 7,128; 7,114 | 7,098; 7,087 | 4,093; 4,420; 3,684 |
 | Seconds that all cores together waited for the host | | 258; 133; 8 | 295; 151 | 297; 138; 43 |
+
+## `33e49f17` and `66fc8a7e`
+
+Three voters and the load share one virtual machine with 32 AMD EPYC hardware threads and one disk, with sync on, after `./kestrel train`.
+Every run that finished passed its audit, and none is left out. **Bold is a miss.** [Benchmarks](../docs/benchmarks.md) says how each scenario is run.
+
+### The main job
+
+On `33e49f17`, which is from before segments were compressed. `./kestrel bench onsale --seconds 30`, half of the default 60 s, ran alternately without and with `--rules`.
+The long run is `./kestrel bench onsale --seconds 600 --data-bytes 24 --no-floor`, so its events are small. A floor counts as at most 8 ms, and the long run is judged by one of 3.
+
+| | Target (with rules) | With conditions | With `--rules` | Ten minutes |
+|---|---|--:|--:|--:|
+| Committed a second | 120,000 | 121,387; 121,413 | 121,307; 121,315 | 120,622 |
+| Calls with no answer | 0 | 0; 0 | 0; 0 | 0 |
+| The floor's p99 (ms) | | 15.0; 2.8 | 3.3; 3.4 | not run |
+| p99 of hot sales (ms) | 10 (5) × floor | **184; 145** | **119; 21** | **110** |
+| Of hot refusals | 10 (5) × floor | **218; 189** | **105**; 12 | **48** |
+| Of bystanders in the rush | 10 (5) × floor | **175; 146** | **57**; 15 | **54** |
+| Of all bystanders | 4 × floor | **95; 55** | **31; 15** | **31** |
+| Of subscribers' lag | 4 × floor | **58; 41** | **25; 20** | **20** |
+| `drift` | 1.5 over ten minutes | | | 1.15 |
+| Cores for 100,000 a second, clients included | 14 (10) | **19.6; 19.8** | **13.8; 14.0** | **19.2** |
+| The leader's memory (MiB) | 8,192 | 7,030; 7,031 | 7,026; 7,030 | 8,024 |
+| Seconds that all cores together waited for the host | | 112; 55 | 3; 9 | 32 |
+
+The first version, `0ab8097`, committed 37,000 to 74,000 a second in [three such runs](#66fc8a7e-in-its-first-rush-against-the-first-version),
+and left 0.6 to 1.8 million calls unanswered. In both runs there with `--rules`, `66fc8a7e` stalled for seconds on a busy host and refused calls.
+
+**`spread` has no figure for `33e49f17`.** Its search was stopped by a time limit after 695 s, with 104 s of waiting for the host, in a trial at about 200,000 a second.
+
+### Storms
+
+The first row is one run of `33e49f17`, with 1 s of waiting for the host. The others are two runs each of `66fc8a7e`.
+Every buyer was answered and the code sold out, except with `--naive`.
+
+| `./kestrel bench` | All answered (s) | Target | Attempts a sale | Bystanders' slowdown (target 2) |
+|---|--:|--:|--:|--:|
+| `storm`, on `33e49f17` | **0.41** | 0.25 | 1.0 | **6.3** |
+| `storm` | **0.44; 0.34** | 0.25 | 1.0 | **11.0; 4.6** |
+| `storm --rules` | **0.28; 0.27** | 0.25 | 1.0 | **9.6; 11.2** |
+| `storm --returns 500` | **0.44; 0.40** | 0.25 | 1.0 | **10.2; 9.9** |
+| `storm --rules --returns 500` | **0.29; 0.29** | 0.25 | 1.0 | **12.9; 17.2** |
+| `storm-plain` | 3.9; 4.1 | 5 | 1.2 | **8.7; 5.4** |
+| `storm-plain --naive` | 5,853 and 6,372 sold in 40 s, 99% in order | 5,000 sold | 2.1; 2.0 | **4.0; 2.4** |
+
+### Faults and overload
+
+One run of each, on `66fc8a7e`.
+
+| Command | Result | Target |
+|---|---|---|
+| `./kestrel bench failover --faults kill,pause,partition,planned --times 2 --warm-up 30` (two of each fault, not five) | Longest gaps of 147, 660, 661 and 53 ms. **8, 6, 7 and 5 slow seconds. 12,377 calls refused as overloaded.** No election without a fault. | 300, 800, 800 and 100 ms; 1 slow second; every call answered |
+| `taskset -c 12-31 ./kestrel bench overload --pin 0-3/4-7/8-11` | **75%** of a peak of 118,364 a second, and normal after **2.25 s**. After a kill **61%** of the survivors' peak, and **no recovery** within the run. 6.3 million calls refused, and **432,272 never sent** because too many were waiting. | 80%; 2 s; every call answered or refused |
+| `./kestrel bench onsale --rules --no-floor --rate 240000 --seconds 30` | **174,436** committed a second. **1.3 million calls refused** as overloaded, so no group has a finite p99. | Every p99 within 50 ms |
