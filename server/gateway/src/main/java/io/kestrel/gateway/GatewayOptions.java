@@ -21,6 +21,8 @@ public record GatewayOptions(
         @Nullable ServerTls tls,
         Tokens tokens,
         List<String> hostNames) {
+    private static final int MOST_HTTP_LOOPS = 32;
+
     public GatewayOptions {
         if (eventLoops < 1) throw new IllegalArgumentException("eventLoops must be 1 or more, but is " + eventLoops);
     }
@@ -38,11 +40,12 @@ public record GatewayOptions(
 
     /**
      * A gRPC loop gains by being busy, as its requests then share messages. An HTTP request shares nothing and costs many
-     * times as much, above all before the compiler has warmed up. A loop that is never needed has no thread.
+     * times as much, above all before the compiler has warmed up. On full cores each thread gets the same share, so
+     * the number of loops decides how soon a crowd that reconnects after a restart is answered.
      */
     int httpLoops() {
-        return Math.max(
-                eventLoops, Math.min(4 * eventLoops, Runtime.getRuntime().availableProcessors()));
+        int most = Math.min(2 * Runtime.getRuntime().availableProcessors(), MOST_HTTP_LOOPS);
+        return Math.max(eventLoops, Math.min(8 * eventLoops, most));
     }
 
     public GatewayOptions withEventLoops(int count) {

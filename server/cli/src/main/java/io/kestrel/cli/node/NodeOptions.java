@@ -150,7 +150,7 @@ final class NodeOptions {
             names = "--event-loops",
             paramLabel = "N",
             description =
-                    "Threads that serve gRPC. HTTP gets up to four times as many. Default: by the number of cores.")
+                    "Threads that serve gRPC. HTTP gets up to eight times as many. Default: by the number of cores.")
     @Nullable
     Integer eventLoops;
 
