@@ -2,6 +2,27 @@
 
 Every counted run of the independent check, newest first. [Verification](../docs/verification.md) says how the checks work.
 
+## Seed 965919537 with every slow append traced
+
+Every run of `--edition v2 --secure --rate 10000 --seed 965919537` during [that work](late-answers.md#whose-time-it-was), each alone on 8 cores and with the scratch trace built in. Machine A is much the fastest, and never had an answer 1.5 s late.
+A number in bold is the count of late answers in the verdict. No other check failed. The seconds say how far past its deadline the worst HTTP answer came, by the node's time alone and outside the freeze; 3 s are allowed.
+
+| Build | A | B | C |
+|---|---|---|---|
+| `44179290` | passed | **526**; 4.3 s | passed; 1.3 s |
+| The same, on B and C under a profiler | passed | **51**; 3.7 s | **95**; 4.9 s |
+| The run subtracts its own time | passed | **3**; 3.4 s | **1**, which had been 72; 4.2 s |
+| That, and twice as many HTTP loops | passed | passed; under 1.5 s | passed; 2.1 s |
+| The same again | no verdict: the machine was lost | passed; 1.4 s | passed; 0.9 s |
+| The same again | | | passed; under 1.5 s |
+
+In the first run on B the trace counts 539 late answers, 13 more than the verdict. Machine C was faster in its last run, which skipped 3% of its errands and not 7 to 15%.
+In the runs with more loops that have a verdict, no answer outside the freeze was late even with the run's own time counted.
+The replacement of a voter took 21 to 53 s on B and C with more loops, and 30 to 40 s without.
+
+With both changes `PlantedBugTest` caught all 11 bugs, and `ShortTortureTest` passed. Scratch runs over TLS also broke `ANSWERED_IN_TIME` as they should: with the planted late HTTP answer, and with a client that completes some futures 3.1 s past their deadline.
+So did one with a node that holds a quarter of its handshakes for 5.5 s. A first try that held them all could not found its cluster.
+
 ## `5cb5d9a0` and `7ad76052`: with the archive, compression, views and the other clients
 
 All seeds are of edition `v3`, which has changed between and since these builds, so a seed replays only on its own.

@@ -48,3 +48,32 @@ collector were another: the longest was 430 ms.
 
 **What is left.** The run still charges the store for what remains of that wait, which has reached 2 s. A node's compiler took about half of its
 processor time for the first minute, which is when the margin is thinnest.
+
+## Whose time it was
+
+**Problem.** Seed 965919537 (`v2`, TLS, 10,000 a second, alone on 8 cores) still failed in about one run of three. A scratch build stamped every slow append: when it entered the client, when its future completed,
+and over HTTP each write, each read, and when the kernel had received what was read. [Three of six runs failed](fault-runs.md#seed-965919537-with-every-slow-append-traced), and the trace holds 685 late answers.
+
+| Whose time | Late answers | What the trace showed |
+|---|--:|---|
+| The Java client | 0 | Every slow call's future completed within 270 ms of its deadline. The errand then waited up to 2.5 s among 20,000 others for a carrier thread. |
+| Over HTTP, late only with the run's own time | 572 | A reply lay in the socket for up to 2 s, or the run took up to 3 s between connecting and its first byte. The node had mostly taken seconds too. |
+| Over HTTP, late by the node alone | 111 | Up to 4.9 s past the deadline. A handshake took up to 5 s, and a request up to 5 s. |
+| A stock gRPC client | 2 | They were not traced inside. |
+
+So both were at fault. The earlier runs with thousands of late answers from the client did not recur, and are only presumed to be that same wait.
+
+**The run** was changed, for a trial, to record how much of an append was its own (`CallerDelay`), and to subtract that in the check of the deadline. That is the time since the client completed the future, the time since the last byte of a
+reply reached the socket (`TCP_INFO`), and the time between connecting and the first byte of a handshake. Connecting, the node's half of a handshake, timeouts and broken connections still count in full. Where the kernel
+cannot be asked, a reply's wait counts too. The limit of 3 s, the rates, the seeds, the threads that make the calls and the times that all other checks use are as they were.
+That change was not kept. It did not make the seed pass by itself, and with the node's change no answer was late by the old and stricter measure either. [Its code](paths/caller-delay) is kept.
+
+**The node.** In a profile of a late node, 15 to 30 s after its start, each of its eight HTTP loops got a fifteenth of a core. No one method stood out, and in the worst five seconds the handshakes' own computation was a quarter of their work.
+
+| Option | |
+|---|---|
+| **Twice as many HTTP loops, up to 32** | On full cores that is a larger share. The worst answers are in [the table of runs](fault-runs.md#seed-965919537-with-every-slow-append-traced). |
+| A cheaper key exchange | Not tried. It was an eighth of the work at most, and would give up the post-quantum one. |
+| Fewer handshakes at once from the run | Not tried, since it would make the test gentler. |
+
+**What is left.** The runs are few, and an event that fails one in three can hide in them. The extra loops were measured only with this seed. They also apply to a node with a machine to itself, and to one with a single core, which now has two.
