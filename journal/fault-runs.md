@@ -20,6 +20,8 @@ In the first run on B the trace counts 539 late answers, 13 more than the verdic
 In the runs with more loops that have a verdict, no answer outside the freeze was late even with the run's own time counted.
 The replacement of a voter took 21 to 53 s on B and C with more loops, and 30 to 40 s without.
 
+Only the extra loops were kept. With them on `9503fa16`, no trace and the test as it always was, the seed then passed four runs of four, on B, C and two other machines.
+
 With both changes `PlantedBugTest` caught all 11 bugs, and `ShortTortureTest` passed. Scratch runs over TLS also broke `ANSWERED_IN_TIME` as they should: with the planted late HTTP answer, and with a client that completes some futures 3.1 s past their deadline.
 So did one with a node that holds a quarter of its handshakes for 5.5 s. A first try that held them all could not found its cluster.
 
