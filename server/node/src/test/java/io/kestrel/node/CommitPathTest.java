@@ -208,6 +208,26 @@ class CommitPathTest {
     }
 
     @Test
+    void aSmallBatchIsNotCutShortByTheWindowButTheNextWaitsForRoom() throws InterruptedException {
+        node.close();
+        restart(NodeSize.tiny().withBatching(1, Duration.ZERO));
+        node.node.state().indexer().hold(true);
+        node.send(buy("seat:Z9", "fan:zed"));
+        Proposal fillsThePipeline = consensus.nextProposal();
+        List<CompletableFuture<AppendResult>> crowd = new ArrayList<>();
+        for (int fan = 0; fan < 40; fan++) crowd.add(node.send(buy("seat:B" + fan, "fan:" + fan)));
+        var rival = node.send(buy("seat:B39", "fan:bo"));
+
+        consensus.commitsAtOnce = true;
+        consensus.commit(fillsThePipeline.batch());
+
+        assertThat(crowd).allSatisfy(sale -> assertThat(sale.join()).isInstanceOf(Committed.class));
+        assertThat(node.send(buy("seat:C1", "fan:cy"), BRIEFLY).join()).isInstanceOf(Refused.class);
+        node.node.state().indexer().hold(false);
+        assertThat(rival.join()).isEqualTo(conflictAt(41));
+    }
+
+    @Test
     void behindAFullWindowAModestClientOvertakesAnothersBacklog() {
         node.committingAtOnce().node.state().indexer().hold(true);
         List<CompletableFuture<AppendResult>> backlog = new ArrayList<>();

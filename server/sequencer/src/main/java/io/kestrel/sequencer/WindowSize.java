@@ -6,7 +6,7 @@ package io.kestrel.sequencer;
  *
  * @param slice the window forgets this many at a time
  * @param keep how many it keeps although the index has them, so that findings a moment old still reach it
- * @param most with this many that the index lacks, appends wait
+ * @param most with this many that the index lacks, the next batch waits
  */
 public record WindowSize(int slice, int keep, int most) {
     public static final WindowSize SMALLEST = new WindowSize(1, 0, 1);

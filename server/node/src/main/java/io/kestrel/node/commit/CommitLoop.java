@@ -41,6 +41,12 @@ final class CommitLoop implements AutoCloseable {
     /** In one round, so that costly clauses cannot hold this thread for long. */
     private static final int MOST_CATCH_UPS = 64;
 
+    /**
+     * A batch that has begun may grow to this size even if that overfills the window. Room comes back only after a commit and
+     * a pass through the index, which cost the same for few appends as for many. See journal/starved-cores.md.
+     */
+    private static final int SMALL_BATCH_BYTES = 64 << 10;
+
     /** See {@link #isBacklogged()} for its bound. */
     private final Queue<PendingAppend> inbox = new MpscUnboundedArrayQueue<>(4096);
 
@@ -80,7 +86,7 @@ final class CommitLoop implements AutoCloseable {
         this.answers = answers;
         this.tryToCatchUp = tryToCatchUp;
         this.resolveAgain = resolveAgain;
-        // A batch holds no more appends than the window has room for.
+        // A small window makes small batches, and what waits for many of them goes stale.
         this.mostInboxBytes =
                 Math.min(tuning.batchBytes(), (long) tuning.window().most() * PendingAppend.OVERHEAD_BYTES);
         this.loop = new Loop("commit", this::turn, onFatal);
@@ -162,7 +168,9 @@ final class CommitLoop implements AutoCloseable {
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
         int catchUps = 0;
-        while (bytes < tuning.batchBytes() && sequencer.hasRoom() && take() instanceof PendingAppend pending) {
+        while (bytes < tuning.batchBytes()
+                && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
+                && take() instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
             if (!sequencer.canAdmit(pending.findings)
                     && (catchUps++ >= MOST_CATCH_UPS || !tryToCatchUp.test(pending))) {
