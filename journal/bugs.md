@@ -183,3 +183,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - When 138 read replicas started together, three of five small voters ran out of heap, and the cluster stopped. Every replica copied files, and had 2 MiB of answers waiting at its source. Found by `bench fleet --nodes 1000`, which had not run since replicas began to copy files. `PeerNetworkTest.onlyAFewReadReplicasMayCopyFilesAtOnceButAVoterAlwaysMay`
 - After a rush the scrubber should read at 128 MiB/s, but its rule of working a tenth of the time held it to about half of that. At the full rate (seed 260882250) a flipped bit that nobody read was therefore repaired after 101 s, where the fault run allows 90. `ScrubRateTest.itRestsLessOnlyWhileItHurries`
 - After a restart on full cores, a node's HTTP loops got [too small a share](late-answers.md#whose-time-it-was) to answer a reconnecting crowd in time. Found by `torture --edition v2 --secure --rate 10000 --seed 965919537`, which is its only test.
+- A small window cut each batch off at about ten appends, so a starved cluster [did not heal in time](starved-cores.md#the-pair-fails-again). `CommitPathTest.aSmallBatchIsNotCutShortByTheWindowButTheNextWaitsForRoom`

@@ -50,6 +50,56 @@ to itself once its partner has failed. "Heals" is `HEALS_BY_ITSELF`; most such r
 
 Seed 597682753 (`v2`, two minutes, alone on 8 cores), which had broken `MAJORITY_CARRIES_ON`, passed on `81ed29e5`.
 
+## The pair fails again
+
+**Problem.** On `84173cb4`, seed 314124777 broke `HEALS_BY_ITSELF` and `EVERY_CALL_SETTLES` beside 778909999. For 76 s no probe through one follower committed.
+When we repeated the pair and it failed, only 1 to 20% of the direct gRPC calls got a final answer, at the leader too, and a refusal took 1.3 s at the median,
+probably since the run's two client threads were starved as well. The probes go one at a time, so two minutes hold too few of them for every node to have a success.
+
+| Option | Result |
+|---|---|
+| **Whole batches.** A batch that has begun may grow to 64 KiB even if that overfills the window. | All fourteen runs healed, against nine of ten before. The longest wait of a run was 33 to 94 s, against 30 to 123 s. The mean rate was 257 appends a second, against 239 in the nine earlier runs that have one. |
+| Turns. While the pool sheds work and waits for room, the leader's own appends go through it too. | One pair of seven still failed, and together with whole batches it showed no further gain. It is only [a patch](paths/rationing/rationing.patch). |
+
+Room in the window comes back only after a commit and a pass through the index, and a window of 64 names cut each batch off at about ten appends. The window still forgets
+only what the index has, and no batch begins while it is full. A node of ordinary size has at least 16,384 names, so the change matters little there.
+**The gain is modest and is not proved by so few runs:** the machines differ by more than the builds do, and change from one run to the next. Late answers remain possible.
+
+*Wrong guesses.* That the leader's own appends crowd out forwarded ones: HTTP connections get far more than either. And that the new compiler threads made it worse: light nodes do not get those flags.
+The run's new flags and the earlier giving way of a new leader were not tried alone. Only one of the three changes of leader in the failure was logged as a stall, nine seconds into its term, where the new rule does not apply.
+
+Each cell has the verdict, the longest time from the end of a fault until the cluster was whole, and the appends a second until it was last whole. That time can include
+a repair and a second wait, each with its own limit. Apart from `84173cb4`, all are `eac213b6` with the change named.
+
+| Build | Machine | 314124777 | 778909999 |
+|---|---|---|---|
+| `84173cb4` | A | passed; 52 s; 200/s | passed; 78 s; 249/s |
+| `84173cb4` | B | passed; 64 s; 235/s | passed; 53 s; 346/s |
+| `84173cb4` | C | passed; 63 s; 195/s | passed; 85 s; 240/s |
+| `84173cb4` | D | passed; 30 s; 247/s | passed; 41 s; 291/s |
+| `84173cb4` | F | **3,851 late**; 75 s; 145/s | **heals**; 123 s |
+| Turns | A | passed; 58 s; 161/s | passed; 73 s; 213/s |
+| Turns | B | passed; 34 s; 275/s | passed; 74 s; 406/s |
+| Turns | C | passed; 101 s; 161/s | passed; 87 s; 174/s |
+| Turns | D | passed; 83 s; 174/s | passed; 55 s; 231/s |
+| Turns | E | **33 late, majority**; 70 s; 172/s | **heals, unsettled**; 122 s |
+| Turns | F | passed; 114 s; 175/s | passed; 113 s; 162/s |
+| Turns, under a profiler | E | passed; 98 s; 158/s | passed; 179 s; 161/s |
+| Whole batches | A | passed; 46 s; 230/s | passed; 67 s; 248/s |
+| Whole batches | B | passed; 41 s; 274/s | **damage not reported**; 61 s; 342/s |
+| Whole batches | C | passed; 37 s; 203/s | passed; 45 s; 262/s |
+| Whole batches | D | passed; 38 s; 310/s | passed; 57 s; 388/s |
+| Whole batches | D | passed; 40 s; 331/s | passed; 33 s; 298/s |
+| Whole batches | E | passed; 72 s; 143/s | passed; 72 s; 198/s |
+| Whole batches | F | passed; 73 s; 152/s | passed; 94 s; 219/s |
+| Both | A | passed; 67 s; 159/s | passed; 63 s; 229/s |
+| Both | B | passed; 26 s; 310/s | passed; 44 s; 303/s |
+| Both | C | passed; 41 s; 214/s | passed; 46 s; 292/s |
+| Both | E | **2 late**; 60 s; 163/s | **2 late**; 122 s; 173/s |
+| Both | F | passed; 36 s; 174/s | **1 late**; 57 s; 226/s |
+
+The damage that was not reported was another bug. A node repaired one entry of the same segment twice, a minute apart, and took the second report for a repetition.
+
 ## A restart on full cores
 
 **Problem.** `torture --edition v2 --secure --rate 10000 --seed 965919537`, alone on 8 cores, broke `ANSWERED_IN_TIME`, and its verdicts said that threads had waited seconds for a core.
