@@ -184,3 +184,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - After a rush the scrubber should read at 128 MiB/s, but its rule of working a tenth of the time held it to about half of that. At the full rate (seed 260882250) a flipped bit that nobody read was therefore repaired after 101 s, where the fault run allows 90. `ScrubRateTest.itRestsLessOnlyWhileItHurries`
 - After a restart on full cores, a node's HTTP loops got [too small a share](late-answers.md#whose-time-it-was) to answer a reconnecting crowd in time. Found by `torture --edition v2 --secure --rate 10000 --seed 965919537`, which is its only test.
 - A small window cut each batch off at about ten appends, so a starved cluster [did not heal in time](starved-cores.md#the-pair-fails-again). `CommitPathTest.aSmallBatchIsNotCutShortByTheWindowButTheNextWaitsForRoom`
+- A second repair of the same segment was not logged if its report had the same words as the first. Found by `torture`. `IncidentsTest`

@@ -34,7 +34,11 @@ public final class Incidents {
 
     /** A report that is among the recent ones is not made again, since most come from loops that retry. */
     public synchronized void report(String text) {
-        if (reports.contains(text)) return;
+        if (!reports.contains(text)) reportEachTime(text);
+    }
+
+    /** For what has been done. If that happens twice the operator must hear of it twice, even in the same words. */
+    synchronized void reportEachTime(String text) {
         LOG.warn("{}", text);
         reports.addLast(text);
         if (reports.size() > MOST_REPORTS) reports.removeFirst();

@@ -84,7 +84,7 @@ final class LogRepairer {
                     segment, (first, last, anchor) -> fetch(new EntryRequest(first, last, anchor), asksArchive));
             if (outcome.repairedEntries() > 0) {
                 incidents.repairedEntries.addAndGet(outcome.repairedEntries());
-                incidents.report(
+                incidents.reportEachTime(
                         "Repaired %d damaged or missing entries of the segment that starts at entry %d from %s. The old bytes are in log/damaged. Check this node's disk."
                                 .formatted(
                                         outcome.repairedEntries(),
