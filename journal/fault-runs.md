@@ -1,6 +1,7 @@
 # Fault runs
 
-Every counted run of the independent check, newest first. [Verification](../docs/verification.md) says how the checks work.
+Every counted run of the independent check, newest first. [The guide](../docs/fault-run.md) says how the checks work, and
+[the final check](final-check.md) has the runs that followed these.
 
 ## Seed 965919537 with every slow append traced
 
