@@ -95,6 +95,7 @@ decides nothing, and is true only of the builds that it names.
 | [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
 | [bugs](bugs.md) | Each bug that a fault test found, and the test that keeps it away | Kept up to date |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
+| [final-check](final-check.md) | Every run of the final independent check on separate machines: an hour of faults, upgrades, views and clients | Record of runs |
 | [final-check-one-machine](final-check-one-machine.md) | Every run of the final independent check on one machine, with its failures | Record of runs |
 | [earlier-runs](earlier-runs.md) | The figures of earlier builds, for every scenario | Record of runs |
 | [gains](gains.md) | Ten steps timed against their parents, and which of them show | Record of runs |

@@ -15,6 +15,7 @@ Fixes landed while the check ran, so it covers several builds.
 | `84173cb4` | A voter still counts after it has restarted itself to use copied segments. |
 | `eac213b6` | A correction to the seal of such a voter |
 | `9503fa16` | A voter lets only a few read replicas copy at once, and the scrubber hurries more. |
+| `775dcce4` | The last build. HTTP has more event loops, and a small batch may overfill the window. |
 
 ## How the runs were judged
 
@@ -49,7 +50,7 @@ the old cluster's, byte for byte.
 | Control | `4771204d` | 3 | 10,000 | 100502 | 349,050 | Failed, as it must: `DURABLE` 18,734 times, among others |
 | Upgrade | to `4771204d` | 3 and a replica | 5,000 | 100503 | 1,462,571 | Passed, and restored |
 | From `4f49d9d`, one by one | to `4771204d` | 3 | 5,000 | 100504 | 305,755 | Passed, but [commits stopped](#upgrading-from-4f49d9d) |
-| From `4f49d9d`, with a full stop | to `4771204d` | 3 | 5,000 | 100506 | FIRSTSTOP |
+| From `4f49d9d`, with a full stop | to `4771204d` | 3 | 5,000 | 100506 | 205,285 | Passed |
 | Clients and a view, one episode of Disks | `4771204d` | 3 | | 100505 | 54,113 calls | Passed |
 | Power and Random | `84173cb4` | 3 | 10,000 | 143605832 | 3,581,703 | Passed, and restored |
 | Disks and Random | `84173cb4` | 3 | 10,000 | 632847289 | 3,374,604 | Passed, and restored |
@@ -57,14 +58,29 @@ the old cluster's, byte for byte.
 | Part of Power | `eac213b6` | 3 | 120,000 | 886008526 | | **Not judged.** The clients' machine was lost with the record. |
 | Upgrade, then clients and a view | to `9503fa16` | 3 | 5,000 | 808055884, 605435145 | | **Void.** A mistake in the plan left the first cluster unfounded, and both loads then wrote to the second. |
 | Upgrade | to `9503fa16` | 3 | 5,000 | 808055884 | | **Not judged.** The clients' machine was removed before its verdict had been read. |
-MORERUNS
+| Upgrade | to `9503fa16` | 3 | 5,000 | 808055884 | 1,484,854 | Passed, and restored |
+| Clients and a view | `775dcce4` | 3 | | 605435145 | 159,809 calls | Passed |
+| The hour, first part | `eac213b6` | 5 | 1,000 | 343672896 | | Still being judged |
 
 No run was repeated because a promise was broken. The scripts were changed three times on the way: for a machine that
 stood in for a lost one, to correct the mistake above, and to aim the kill of the Copy plan at the end of the copy.
 
 ## The hour
 
-HOUR
+One cluster of five voters on `eac213b6` was founded at minute 0, and was never founded or restored again. Its load was
+recorded in two parts.
+
+| Minutes | What happened |
+|---|---|
+| 0 to 6 | Power |
+| 6 to 11 | The provider took a voter's machine away for good. The other four went on, and an empty machine took its name. |
+| 11 to 14 | Random |
+| 14 to 23 | Four episodes of Disks, then Copy |
+| 24 to 37 | Power without the slow leader, then Random |
+| 37 to 43 | No load, while the first part's logs were read from every node. Two episodes of Disks fell into this time. |
+
+In the first part nodes were started 106 times, 52 of them with no seal. Disks were wiped 34 times and rolled back 12
+times, and five bits were flipped. All five nodes then served the same 4,065,451 events, and the archive restored them.
 
 ### The first attempt at the hour
 
@@ -76,6 +92,18 @@ episodes.
 
 The checker needs the final log from a node, so it could not judge this record. The archive had all 1,016,228 events,
 though. A cluster was restored from it, and each of the 530,240 acknowledged keys in the record was at its positions.
+
+## The other clients, and a view
+
+Both Python APIs and the TypeScript client ran side by side for 150 s on `775dcce4`. They bought seats, drew numbers with
+`decide`, appended with deadlines from 20 ms, resent or abandoned what was Unknown, read and subscribed. The leader lost
+power, then all did, and an episode of Disks and some of Random followed. Three instances of a view followed the log into
+PostgreSQL, with no unique key to hide a repeat. Seven times one was killed, four times one froze, and twice the database
+crashed.
+
+A script judged the calls against the log of 175,322 events, and found nothing wrong. No seat was sold twice, no number
+was skipped, and every event had one acknowledged owner. All 90 Unknowns settled. The view had each event once and in its
+tag's order, and `await` was right each of 1,349 times. No bug was planted to show that this script can fail.
 
 ## Upgrading from `4f49d9d`
 
