@@ -185,3 +185,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - After a restart on full cores, a node's HTTP loops got [too small a share](late-answers.md#whose-time-it-was) to answer a reconnecting crowd in time. Found by `torture --edition v2 --secure --rate 10000 --seed 965919537`, which is its only test.
 - A small window cut each batch off at about ten appends, so a starved cluster [did not heal in time](starved-cores.md#the-pair-fails-again). `CommitPathTest.aSmallBatchIsNotCutShortByTheWindowButTheNextWaitsForRoom`
 - A second repair of the same segment was not logged if its report had the same words as the first. Found by `torture`. `IncidentsTest`
+- A read replica with 60 MiB of heap once ran out of it while it handed appends of 7 MB to two others. Each answer was built in one buffer and copied to another, and that copy is gone. The failure was not reproduced, so the margin may still be thin. `SmallNodeTest.readReplicasHandOnTheLargestAppendsOfALargerVoter`

@@ -74,7 +74,8 @@ public final class Encoder {
     }
 
     public byte[] toBytes() {
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        // A full buffer is never written again, since any further field moves it.
+        return buffer.hasRemaining() ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array();
     }
 
     private ByteBuffer room(int bytes) {

@@ -25,9 +25,8 @@ record FeedResponse(
         List<Vacancy> referrals,
         List<LogEntry> entries,
         Fingerprint through) {
-    // Guesses that are rather too high, since growing a buffer of megabytes costs a copy and twice the room.
-    private static final int ENTRY_FIELDS_BYTES = 32;
-    private static final int OTHER_FIELDS_BYTES = 512;
+    /** An entry's index, term, kind and length. */
+    private static final int ENTRY_FIELDS_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
     enum Verdict {
         /** The asker's entry is the sender's too. */
@@ -40,17 +39,20 @@ record FeedResponse(
         UNFIT
     }
 
+    /** The buffer is sized exactly, since a small node has no room for a second copy of a large entry. */
     byte[] encode() {
-        int entryBytes = entries.stream()
-                .mapToInt(entry -> ENTRY_FIELDS_BYTES + entry.payload().length)
-                .sum();
-        Encoder out = new Encoder(entryBytes + (clusterView == null ? OTHER_FIELDS_BYTES : 16 * OTHER_FIELDS_BYTES))
-                .choice(verdict);
+        int bytes = encode(new Encoder(256), List.of()).length;
+        for (LogEntry entry : entries) bytes += ENTRY_FIELDS_BYTES + entry.payload().length;
+        return encode(new Encoder(bytes), entries);
+    }
+
+    private byte[] encode(Encoder out, List<LogEntry> some) {
+        out.choice(verdict);
         out.member(sender);
         TreeCodec.fingerprint(tip, out);
         TreeCodec.optional(out.number(stalenessMillis), clusterView, ClusterView::writeTo);
         TreeCodec.list(out, referrals, Vacancy::writeTo);
-        TreeCodec.list(out, entries, TreeCodec::entry);
+        TreeCodec.list(out, some, TreeCodec::entry);
         TreeCodec.fingerprint(through, out);
         return out.toBytes();
     }
