@@ -8,9 +8,12 @@ import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.io.SyncFailedException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * Tells an archive that has vanished from one that has yet to begin. A share that is not mounted looks like an empty folder, and
@@ -20,8 +23,10 @@ import java.util.Arrays;
 final class ArchivePresence {
     private final Path note;
     private final ArchiveLocation location;
+    private final Consumer<Throwable> onFatal;
 
-    ArchivePresence(Path dataFolder, ArchiveLocation location) {
+    ArchivePresence(Path dataFolder, ArchiveLocation location, Consumer<Throwable> onFatal) {
+        this.onFatal = onFatal;
         this.note = dataFolder.resolve("archive-seen");
         this.location = location;
     }
@@ -56,8 +61,12 @@ final class ArchivePresence {
         try (var file = Disk.openForWriting(note)) {
             file.truncate(0);
             Disk.write(file, 0, sighting);
-            file.force(true);
+            Disk.syncOnce(() -> file.force(true));
+            Disk.syncOnce(() -> Disk.syncDirectory(note.resolveSibling(".")));
+        } catch (SyncFailedException failure) {
+            // This is the node's own disk, and must not pass for a failure of the archive, which is only tried again.
+            onFatal.accept(new UncheckedIOException("cannot write " + note, failure));
+            throw failure;
         }
-        Disk.syncDirectory(note.resolveSibling("."));
     }
 }

@@ -76,7 +76,7 @@ public final class Archiver implements AutoCloseable {
         this.consensus = consensus;
         this.readIndex = readIndex;
         health = new ArchiveHealth(options, config.clock(), state.applied()::head);
-        presence = new ArchivePresence(config.folder(), options.location());
+        presence = new ArchivePresence(config.folder(), options.location(), config.onFatal());
         duty = new UploadDuty(options.interval());
         checkpoints = new CheckpointUploader(config, options, state, health, () -> archive);
         loop = new Loop("archiver", this::turn, error -> health.onFailure(ArchiveHealth.Part.LOG, error));
