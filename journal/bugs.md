@@ -186,3 +186,4 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A small window cut each batch off at about ten appends, so a starved cluster [did not heal in time](starved-cores.md#the-pair-fails-again). `CommitPathTest.aSmallBatchIsNotCutShortByTheWindowButTheNextWaitsForRoom`
 - A second repair of the same segment was not logged if its report had the same words as the first. Found by `torture`. `IncidentsTest`
 - A read replica with 60 MiB of heap once ran out of it while it handed appends of 7 MB to two others. Each answer was built in one buffer and copied to another, and that copy is gone. The failure was not reproduced, so the margin may still be thin. `SmallNodeTest.readReplicasHandOnTheLargestAppendsOfALargerVoter`
+- A voter ran on after a sync had failed (seed 882583184). By reading, the archiver took a failed sync of its own note in the data folder for a failure of the archive, and tried again. It was not reproduced, and has no test but that seed.
