@@ -60,10 +60,18 @@ the old cluster's, byte for byte.
 | Upgrade | to `9503fa16` | 3 | 5,000 | 808055884 | | **Not judged.** The clients' machine was removed before its verdict had been read. |
 | Upgrade | to `9503fa16` | 3 | 5,000 | 808055884 | 1,484,854 | Passed, and restored |
 | Clients and a view | `775dcce4` | 3 | | 605435145 | 159,809 calls | Passed |
-| The hour, first part | `eac213b6` | 5 | 1,000 | 343672896 | | Still being judged |
+| Part of Power | `775dcce4` | 3 | 120,000 | 886008526 | | Still being judged |
+| The hour, first part | `eac213b6` | 5 | 1,000 | 343672896 | 2,007,209 | Passed, and restored |
+| The hour, second part | `eac213b6` | 5 | 1,000 | 786938847 | | Still being judged |
 
 No run was repeated because a promise was broken. The scripts were changed three times on the way: for a machine that
 stood in for a lost one, to correct the mistake above, and to aim the kill of the Copy plan at the end of the copy.
+
+At 120,000 a second on `775dcce4`, the run started 87% of its errands. After all three machines had lost power, it was
+back above 100,000 a second within about 15 s. On `eac213b6` the same plan had started 63%, and had stayed under 40,000
+for 45 s after that power loss. Those two runs had different machines for their clients, so they are no fair comparison.
+
+The control ran only on `4771204d`, and Copy only with five voters.
 
 ## The hour
 
@@ -78,9 +86,15 @@ recorded in two parts.
 | 14 to 23 | Four episodes of Disks, then Copy |
 | 24 to 37 | Power without the slow leader, then Random |
 | 37 to 43 | No load, while the first part's logs were read from every node. Two episodes of Disks fell into this time. |
+| 43 to 52 | Power, with some of Random |
+| 52 to 55 | The provider took another voter's machine, and an empty one took its name. |
+| 55 to 60 | Copy |
 
 In the first part nodes were started 106 times, 52 of them with no seal. Disks were wiped 34 times and rolled back 12
 times, and five bits were flipped. All five nodes then served the same 4,065,451 events, and the archive restored them.
+There were 16 spans with a healthy majority, and in none did commits pause for over a second.
+
+So the cluster lived for an hour, but it was under load for 54 minutes of it, and that load was light.
 
 ### The first attempt at the hour
 
