@@ -60,7 +60,7 @@ the old cluster's, byte for byte.
 | Upgrade | to `9503fa16` | 3 | 5,000 | 808055884 | | **Not judged.** The clients' machine was removed before its verdict had been read. |
 | Upgrade | to `9503fa16` | 3 | 5,000 | 808055884 | 1,484,854 | Passed, and restored |
 | Clients and a view | `775dcce4` | 3 | | 605435145 | 159,809 calls | Passed |
-| Part of Power | `775dcce4` | 3 | 120,000 | 886008526 | | Still being judged |
+| Part of Power | `775dcce4` | 3 | 120,000 | 886008526 | 19,636,406 | Passed |
 | The hour, first part | `eac213b6` | 5 | 1,000 | 343672896 | 2,007,209 | Passed, and restored |
 | The hour, second part | `eac213b6` | 5 | 1,000 | 786938847 | | Still being judged |
 
@@ -93,6 +93,10 @@ recorded in two parts.
 In the first part nodes were started 106 times, 52 of them with no seal. Disks were wiped 34 times and rolled back 12
 times, and five bits were flipped. All five nodes then served the same 4,065,451 events, and the archive restored them.
 There were 16 spans with a healthy majority, and in none did commits pause for over a second.
+
+When two voters were wiped and the leader was killed during their copy, the other two elected a leader at once. Commits
+then waited for the copies, for 13 s in the episode that was read, and the status said so. That is one of
+[the known waits](../docs/guarantees.md#where-the-cluster-waits).
 
 So the cluster lived for an hour, but it was under load for 54 minutes of it, and that load was light.
 
