@@ -62,7 +62,7 @@ the old cluster's, byte for byte.
 | Clients and a view | `775dcce4` | 3 | | 605435145 | 159,809 calls | Passed |
 | Part of Power | `775dcce4` | 3 | 120,000 | 886008526 | 19,636,406 | Passed |
 | The hour, first part | `eac213b6` | 5 | 1,000 | 343672896 | 2,007,209 | Passed, and restored |
-| The hour, second part | `eac213b6` | 5 | 1,000 | 786938847 | | Still being judged |
+| The hour, second part | `eac213b6` | 5 | 1,000 | 786938847 | | **[Some calls did not settle.](#calls-that-did-not-settle)** Restored. The full verdict is pending. |
 
 No run was repeated because a promise was broken. The scripts were changed three times on the way: for a machine that
 stood in for a lost one, to correct the mistake above, and to aim the kill of the Copy plan at the end of the copy.
@@ -99,6 +99,18 @@ then waited for the copies, for 13 s in the episode that was read, and the statu
 [the known waits](../docs/guarantees.md#where-the-cluster-waits).
 
 So the cluster lived for an hour, but it was under load for 54 minutes of it, and that load was light.
+
+### Calls that did not settle
+
+When the second load ended, some conditional appends got no final answer in the 90 s allowed, which breaks
+`EVERY_CALL_SETTLES`. Each was sent again about every 2 s, through several nodes and protocols, and was answered Refused
+or Unknown because its deadline had passed. All five voters were ready when asked a few minutes later. The four calls that
+were read each had several clauses or query items, and three showed an `after` near position 5,810,000, which is about
+two minutes before the end. So they probably date from the last episodes of Copy. The cause is not known, and the run was
+not repeated.
+
+The checker had not finished when this was written. A script found each of 912,534 acknowledged keys of that part at its
+positions. All five voters agreed on the hash of 5,933,372 events, and the archive restored them.
 
 ### The first attempt at the hour
 
