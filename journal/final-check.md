@@ -62,7 +62,7 @@ the old cluster's, byte for byte.
 | Clients and a view | `775dcce4` | 3 | | 605435145 | 159,809 calls | Passed |
 | Part of Power | `775dcce4` | 3 | 120,000 | 886008526 | 19,636,406 | Passed |
 | The hour, first part | `eac213b6` | 5 | 1,000 | 343672896 | 2,007,209 | Passed, and restored |
-| The hour, second part | `eac213b6` | 5 | 1,000 | 786938847 | | **[Some calls did not settle.](#calls-that-did-not-settle)** Restored. The full verdict is pending. |
+| The hour, second part | `eac213b6` | 5 | 1,000 | 786938847 | | **[Some calls did not settle.](#calls-that-did-not-settle)** Restored. The full verdict was not finished. |
 
 No run was repeated because a promise was broken. The scripts were changed three times on the way: for a machine that
 stood in for a lost one, to correct the mistake above, and to aim the kill of the Copy plan at the end of the copy.
