@@ -28,6 +28,7 @@ final class ScriptedConsensus implements Consensus {
     private final BlockingQueue<Proposal> proposals = new LinkedBlockingQueue<>();
     private final List<LogEntry> unwritten = new ArrayList<>();
     private final List<CompletableFuture<Long>> barriers = new ArrayList<>();
+    private final BlockingQueue<CompletableFuture<Long>> confirmations = new LinkedBlockingQueue<>();
     private @Nullable CommitListener listener;
     private long index;
     private volatile long durableIndex;
@@ -37,6 +38,8 @@ final class ScriptedConsensus implements Consensus {
     volatile boolean diskStalled;
     volatile boolean standing;
     volatile boolean hasMajority = true;
+    /** Runs on the commit loop's thread, in the middle of a round, before it judges an {@code abandon} or a limit. */
+    volatile Runnable inMidRound = () -> {};
 
     ScriptedConsensus(SegmentLog log, Member self) {
         this.log = log;
@@ -47,6 +50,11 @@ final class ScriptedConsensus implements Consensus {
 
     Proposal nextProposal() throws InterruptedException {
         return Objects.requireNonNull(proposals.poll(60, TimeUnit.SECONDS), "nothing was proposed");
+    }
+
+    /** The next of those that were asked for without a majority. */
+    CompletableFuture<Long> nextConfirmation() throws InterruptedException {
+        return Objects.requireNonNull(confirmations.poll(60, TimeUnit.SECONDS), "no confirmation was asked for");
     }
 
     synchronized void commit(byte[] batch) {
@@ -72,6 +80,10 @@ final class ScriptedConsensus implements Consensus {
         waiting.forEach(barrier -> barrier.complete(durableIndex));
     }
 
+    boolean hasAppendsWaiting() {
+        return listener().hasAppendsWaiting();
+    }
+
     void stepDown() {
         leading = false;
         listener().onLeaderStop();
@@ -85,6 +97,12 @@ final class ScriptedConsensus implements Consensus {
     synchronized void lead() {
         term++;
         leading = true;
+        listener().onLeaderStart(term);
+    }
+
+    /** As when a hand-over times out: it leads on in the same term, and its batches are still in flight. */
+    void failToHandOver() {
+        listener().onLeaderStop();
         listener().onLeaderStart(term);
     }
 
@@ -115,7 +133,16 @@ final class ScriptedConsensus implements Consensus {
 
     @Override
     public CompletableFuture<Long> confirmLeadership() {
-        return hasMajority ? CompletableFuture.completedFuture(durableIndex) : new CompletableFuture<>();
+        if (hasMajority) return CompletableFuture.completedFuture(durableIndex);
+        CompletableFuture<Long> confirmation = new CompletableFuture<>();
+        confirmations.add(confirmation);
+        return confirmation;
+    }
+
+    @Override
+    public int writableFormat() {
+        inMidRound.run();
+        return Consensus.super.writableFormat();
     }
 
     @Override

@@ -81,6 +81,12 @@ public final class Sequencer {
         return window.meets(findings.asOf(), findings.closedKeys()) && findings.cover(rules);
     }
 
+    /** Whether the first member's key has been used up, by the tip. The findings must be such as it {@link #canAdmit}. */
+    public boolean isRepeat(Findings findings) {
+        return findings.isRepeat()
+                || window.lookUp(findings.footprints()[0], findings.asOf(), findings.closedKeys()) != null;
+    }
+
     public Verdict admit(Findings findings) {
         check(canAdmit(findings), "the findings would leave something unchecked");
         check(
@@ -125,7 +131,7 @@ public final class Sequencer {
                 accepted++;
             }
         }
-        return new Verdict(List.of(answers), accepted, closesKey, restsOn > findings.asOf() ? restsOn : 0);
+        return new Verdict(List.of(answers), accepted, closesKey, restsOn);
     }
 
     private @Nullable BrokenClause brokenClause(Findings findings, int member) {

@@ -11,7 +11,6 @@ import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
-import io.kestrel.sequencer.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -40,40 +39,35 @@ final class Answers {
         this.executor = executor;
     }
 
-    /** @param withOwnBatch whether a batch that was sealed after these requests arrived has committed, which shows that nothing had overtaken the sequencer */
-    void give(List<Round.Decided> decided, boolean withOwnBatch) {
-        executor.execute(() -> {
-            List<Round.Decided> losers = new ArrayList<>();
-            for (Round.Decided one : decided) {
-                if (!withOwnBatch && lostOutright(one.verdict())) losers.add(one);
-                else give(one);
-            }
-            if (!losers.isEmpty()) giveIfStillLeading(losers);
-        });
+    /** Their round's batch has committed. It chains onto all that the sequencer had assumed, so the log is as it believed. */
+    void giveWithOwnBatch(List<Round.Decided> decided) {
+        executor.execute(() -> decided.forEach(this::give));
     }
 
     /**
-     * A Conflict also says that the key is unused, and no commit of its own shows that this node still leads. If it has
-     * been deposed, its successor may have acknowledged that key, under another condition, before this request was sent.
-     * A Declined that is not recorded says the same, and that a balance was so during the call.
+     * For every other verdict, whatever it says. The log may have gone on without its epoch, under another leader or by a
+     * straggler of this term, and then a key, a balance or a rule is not as the sequencer believed. A confirmation completes
+     * once all that committed before it has been applied here, and a batch that is not the epoch's own ends the epoch. So one
+     * that outlasts the confirmation knew the whole log.
      */
-    private void giveIfStillLeading(List<Round.Decided> losers) {
-        consensus
+    void giveIfEpochLasts(List<Round.Decided> decided) {
+        executor.execute(() -> consensus
                 .confirmLeadership()
                 .whenCompleteAsync(
                         (_, failure) -> {
-                            for (Round.Decided one : losers) {
-                                if (failure == null && consensus.term() == one.term()) give(one);
+                            for (Round.Decided one : decided) {
+                                if (failure == null && !one.epoch().hasEnded()) give(one);
                                 else one.pending().giveUp(Unavailable.leaderChanged());
                             }
                         },
-                        executor);
+                        executor));
     }
 
     private void give(Round.Decided one) {
         give(one.pending(), one.verdict().answers(), one.verdict().accepted());
     }
 
+    /** For answers that are known to be true. */
     void give(PendingAppend pending, List<AppendResult> answers, int accepted) {
         if (accepted == answers.size() || (answers.size() == 1 && answers.getFirst() instanceof Declined)) {
             pending.complete(answers);
@@ -114,14 +108,6 @@ final class Answers {
             if (!applied.event(first + i).event().sameAs(events.get(i))) return false;
         }
         return true;
-    }
-
-    private static boolean lostOutright(Verdict verdict) {
-        for (AppendResult answer : verdict.answers()) {
-            if (answer instanceof AppendResult.Conflict
-                    || (answer instanceof Declined declined && !declined.duplicate())) return true;
-        }
-        return false;
     }
 
     private static boolean isDuplicate(AppendResult answer) {

@@ -47,6 +47,15 @@ final class CommitLoop implements AutoCloseable {
      */
     private static final int SMALL_BATCH_BYTES = 64 << 10;
 
+    private static final Verdict TOO_MANY_RULES = new Verdict(
+            List.of(new Invalid(
+                    Invalid.Kind.TOO_LARGE,
+                    "name",
+                    "a cluster may have " + Limits.RULES + " rules; remove some first")),
+            0,
+            false,
+            Verdict.EVERYTHING);
+
     /** See {@link #isBacklogged()} for its bound. */
     private final Queue<PendingAppend> inbox = new MpscUnboundedArrayQueue<>(4096);
 
@@ -182,10 +191,10 @@ final class CommitLoop implements AutoCloseable {
             if (verdict == null) continue;
             draft.add(pending, verdict, sequencer);
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
-                    .add(new Round.Decided(pending, verdict, epoch.term));
+                    .add(new Round.Decided(pending, verdict, epoch));
         }
         sequencerRules = sequencer.rules();
-        if (!certain.isEmpty()) answers.give(certain, false);
+        if (!certain.isEmpty()) answers.giveIfEpochLasts(certain);
         if (!provisional.isEmpty()) propose(epoch, sequencer, draft, provisional);
         return bytes >= tuning.batchBytes();
     }
@@ -196,22 +205,21 @@ final class CommitLoop implements AutoCloseable {
             pending.giveUp(Unavailable.leaderChanged());
         } else if (pending.mayCloseKey && consensus.writableFormat() < EntryFormat.CONTROL_RECORDS) {
             pending.giveUp(Unavailable.notUpgraded());
-        } else if (pending.ruleChange instanceof RuleChange change && isOneTooMany(change, sequencer.rules())) {
-            pending.complete(List.of(new Invalid(
-                    Invalid.Kind.TOO_LARGE,
-                    "name",
-                    "a cluster may have " + Limits.RULES + " rules; remove some first")));
         } else if (!sequencer.canAdmit(pending.findings)) {
             sequencerRules = sequencer.rules();
             resolveAgain.accept(pending);
         } else if (pending.letGo()) {
-            return sequencer.admit(pending.findings);
+            return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings);
         }
         return null;
     }
 
-    private static boolean isOneTooMany(RuleChange change, RuleSet rules) {
-        return change.rule() != null && rules.size() >= Limits.RULES && rules.named(change.name()) == null;
+    private static boolean isOneRuleTooMany(Sequencer sequencer, PendingAppend pending) {
+        return pending.ruleChange instanceof RuleChange change
+                && change.rule() != null
+                && sequencer.rules().size() >= Limits.RULES
+                && sequencer.rules().named(change.name()) == null
+                && !sequencer.isRepeat(pending.findings);
     }
 
     private void propose(Epoch epoch, Sequencer sequencer, BatchDraft draft, List<Round.Decided> decided) {

@@ -17,11 +17,21 @@ final class Epoch {
     final InFlight inFlight;
     ChainHead tip;
     private @Nullable Sequencer sequencer;
+    private volatile boolean ended;
 
     Epoch(long term, ChainHead applied, Answers answers) {
         this.term = term;
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
+    }
+
+    /** No later than when a batch that is not the next of its own is applied, and before a confirmation can cover that batch. */
+    void end() {
+        ended = true;
+    }
+
+    boolean hasEnded() {
+        return ended;
     }
 
     /** Null until the index has reached the place where this epoch begins: only it knows the rules that are in force there. */

@@ -91,6 +91,7 @@ final class Epochs {
         current = null;
         onChange.run();
         if (ended == null) return;
+        ended.end();
         previous = ended;
         deadlines.after(GRACE, () -> abandon(ended));
     }

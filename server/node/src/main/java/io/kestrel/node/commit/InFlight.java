@@ -31,7 +31,7 @@ final class InFlight {
     boolean add(Round round) {
         synchronized (this) {
             if (!abandoned) {
-                if (round.restsOn().equals(committed)) answers.give(round.decided(), false);
+                if (round.restsOn().equals(committed)) answers.giveIfEpochLasts(round.decided());
                 else rounds.addLast(round);
                 size = rounds.size();
                 return true;
@@ -47,7 +47,8 @@ final class InFlight {
         committed = head;
         while (!rounds.isEmpty() && rounds.getFirst().restsOn().equals(head)) {
             Round round = rounds.removeFirst();
-            answers.give(round.decided(), round.hasBatch());
+            if (round.hasBatch()) answers.giveWithOwnBatch(round.decided());
+            else answers.giveIfEpochLasts(round.decided());
         }
         size = rounds.size();
         return true;

@@ -8,6 +8,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
+import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
@@ -110,8 +111,7 @@ final class Resolver {
             resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
         } else if (!headIsConfirmed) {
             // The position may be real and this leader deposed, so only a confirmed head may call it invalid.
-            resolveAfter(
-                    readIndex.get(pending.caller).thenCompose(head -> reach(head.position(), pending)), pending, true);
+            resolveAfter(readIndex.get(pending.caller).thenCompose(head -> reach(head, pending)), pending, true);
         } else {
             pending.complete(pending.group.answerAll(beyondHead(pending.group, findings.asOf())));
         }
@@ -119,6 +119,11 @@ final class Resolver {
 
     private CompletableFuture<IndexView> reach(long position, PendingAppend pending) {
         return indexed.reach(position, pending.caller.deadlineNanos());
+    }
+
+    /** With the keys that were closed after its last position, since the key is judged before the condition. */
+    private CompletableFuture<IndexView> reach(FreshHead head, PendingAppend pending) {
+        return indexed.reach(head.position(), head.timestampMillis(), pending.caller.deadlineNanos());
     }
 
     private void resolveAfter(CompletableFuture<?> ready, PendingAppend pending, boolean headIsConfirmed) {

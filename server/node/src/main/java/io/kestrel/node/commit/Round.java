@@ -9,5 +9,5 @@ import java.util.List;
  * batch, or the one before if it accepted nothing. A position would not do, since another batch may take it.
  */
 record Round(ChainHead restsOn, boolean hasBatch, List<Decided> decided) {
-    record Decided(PendingAppend pending, Verdict verdict, long term) {}
+    record Decided(PendingAppend pending, Verdict verdict, Epoch epoch) {}
 }
