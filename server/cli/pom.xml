@@ -35,6 +35,11 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-disks</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -81,7 +81,8 @@ public final class Admin {
 
     /**
      * Sets a rule, in place of any of the same name, and returns the position after which it holds. It is sent again until
-     * the timeout, and if that passes it may still take effect.
+     * the timeout, and if that passes it may still take effect, even after a later change. To settle that, use {@link
+     * #change}, with the key that the exception's message names.
      */
     public Position setRule(Rule rule) {
         return change(RuleChange.set(rule));
@@ -118,10 +119,20 @@ public final class Admin {
         return RuleWire.fromWire(askUntilTimeout(AdminGrpc.getCheckRuleMethod(), request));
     }
 
-    private Position change(RuleChange change) {
+    /**
+     * Sets or removes a rule, at most once. If it fails with an {@link UnavailableException}, repeat it with the same
+     * argument until it returns: only then can no delayed copy undo a later change.
+     */
+    public Position change(RuleChange change) {
         Limits.validate(change);
-        return Position.of(askUntilTimeout(AdminGrpc.getChangeRuleMethod(), RuleWire.toWire(change))
-                .getPosition());
+        try {
+            return Position.of(askUntilTimeout(AdminGrpc.getChangeRuleMethod(), RuleWire.toWire(change))
+                    .getPosition());
+        } catch (UnavailableException e) {
+            throw new UnavailableException(
+                    "The change with the key %s may or may not take effect: %s".formatted(change.key(), e.getMessage()),
+                    e.retryAfter());
+        }
     }
 
     /** Vouches that the disk of the node at the client's first address, and no other, holds all it ever acknowledged. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,15 +103,33 @@ class LauncherTest {
         assertThat(run(dir.resolve("kestrel"), "status").out()).contains("ran first");
     }
 
+    @Test
+    void aLocaleThatIsNotInstalledGivesWayToOneThatKeepsEveryArgument() throws IOException {
+        run(checkout, "status");
+        script("jdk25/bin/java", "printf %s \"${LC_ALL:-unset}\"");
+
+        assertThat(finish(launch(checkout, Map.of("LANG", "xx_XX.UTF-8"), "status"))
+                        .out())
+                .isEqualTo("C.UTF-8");
+        assertThat(finish(launch(checkout, Map.of("LANG", "C.UTF-8", "LC_TIME", "xx_XX"), "status"))
+                        .out())
+                .isEqualTo("C.UTF-8");
+    }
+
     private Run run(Path folder, String... arguments) throws IOException {
         return finish(launch(folder, arguments));
     }
 
     private Process launch(Path folder, String... arguments) throws IOException {
+        return launch(folder, Map.of(), arguments);
+    }
+
+    private Process launch(Path folder, Map<String, String> variables, String... arguments) throws IOException {
         var builder = new ProcessBuilder(
                 Stream.concat(Stream.of(folder.resolve("kestrel").toString()), Stream.of(arguments))
                         .toList());
         builder.directory(dir.toFile()).environment().clear();
+        builder.environment().putAll(variables);
         builder.environment().put("JAVA_HOME", dir.resolve("jdk17").toString());
         builder.environment()
                 .put("PATH", dir.resolve("jdk25/bin") + ":" + dir.resolve("tools") + ":" + System.getenv("PATH"));

@@ -22,11 +22,12 @@ import io.kestrel.cli.secrets.CertsCommand;
 import io.kestrel.cli.secrets.TokenCommand;
 import io.kestrel.cli.train.TrainCommand;
 import io.kestrel.node.config.NodeConfig;
-import java.io.PrintStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -79,6 +80,9 @@ public final class Main {
             CertsCommand.class,
             TokenCommand.class);
 
+    /** What the JVM puts in place of bytes that it cannot decode. */
+    private static final char UNDECODABLE = '\uFFFD';
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -92,7 +96,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(run(utf8(System.out), utf8(System.err), arguments));
+        var standardOutput = new StandardOutput();
+        PrintWriter out = utf8(standardOutput);
+        PrintWriter err = utf8(System.err);
+        int exitCode = run(out, err, arguments);
+        out.flush();
+        if (standardOutput.loss().orElse(null) instanceof String reason) {
+            err.println("kestrel: The output is incomplete, since it could not be written: " + reason);
+            // The exit code of an append is its answer. A script that saw a failure would append again.
+            boolean isAnswer = arguments.length > 0 && arguments[0].equals("append");
+            if (exitCode == ExitCode.OK && !isAnswer) exitCode = ExitCode.FAILED;
+        }
+        System.exit(exitCode);
     }
 
     /** Runs one command and returns its exit code. */
@@ -113,6 +128,13 @@ public final class Main {
 
     private static int execute(CommandLine kestrel, String[] arguments) {
         if (!EnvironmentCheck.passes(System.getenv().keySet(), kestrel.getErr())) return ExitCode.INVALID;
+        if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf(UNDECODABLE) >= 0)) {
+            kestrel.getErr()
+                    .printf(
+                            "kestrel: An argument is not text in this locale's encoding, %s, and would reach the store changed. Nothing was done. Type it in UTF-8, with LC_ALL set to a UTF-8 locale that 'locale -a' lists.%n",
+                            System.getProperty("sun.jnu.encoding"));
+            return ExitCode.INVALID;
+        }
         var errors = new ErrorReporter();
         int exitCode = kestrel.registerConverter(Address.class, Address::parse)
                 .registerConverter(ArchiveLocation.class, Main::archiveLocation)
@@ -157,8 +179,7 @@ public final class Main {
         return commands;
     }
 
-    /** Built on the stream itself, so that {@link PrintWriter#checkError} tells when the reader of a pipe has gone. */
-    private static PrintWriter utf8(PrintStream stream) {
+    private static PrintWriter utf8(OutputStream stream) {
         return new PrintWriter(stream, true, StandardCharsets.UTF_8);
     }
 }

@@ -38,7 +38,8 @@ class ReleaseTest extends RealProcessTest {
     @AfterEach
     void leaveNothingRunning() {
         ClusterFile.readFrom(dir.resolve("data"))
-                .ifPresent(file -> new RunningNodes(file).list().forEach(ProcessHandle::destroyForcibly));
+                .ifPresent(file ->
+                        new RunningNodes(dir.resolve("data"), file).list().forEach(ProcessHandle::destroyForcibly));
     }
 
     @Test

@@ -26,7 +26,7 @@ class UpAndDownTest extends RealProcessTest {
     @AfterEach
     void leaveNothingRunning() {
         ClusterFile.readFrom(dir)
-                .ifPresent(file -> new RunningNodes(file).list().forEach(ProcessHandle::destroyForcibly));
+                .ifPresent(file -> new RunningNodes(dir, file).list().forEach(ProcessHandle::destroyForcibly));
     }
 
     @Test
@@ -81,7 +81,7 @@ class UpAndDownTest extends RealProcessTest {
                         new ProcessBuilder(command).redirectErrorStream(true).start()))
                 .process();
         assertThat(up.inputReader().lines().anyMatch("ready"::equals)).isTrue();
-        var running = new RunningNodes(ClusterFile.readFrom(dir).orElseThrow());
+        var running = new RunningNodes(dir, ClusterFile.readFrom(dir).orElseThrow());
         assertThat(running.list()).hasSize(1);
 
         up.destroyForcibly();

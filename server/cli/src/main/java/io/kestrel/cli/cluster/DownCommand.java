@@ -30,7 +30,7 @@ public final class DownCommand implements Runnable {
         ClusterFile cluster = ClusterFile.readFrom(dir)
                 .orElseThrow(() -> new CommandFailure(
                         ExitCode.FAILED, "There is no cluster in " + dir + ". Name its folder with --dir."));
-        int stopped = new RunningNodes(cluster).stop();
+        int stopped = new RunningNodes(dir, cluster).stop();
         output.result(
                 () -> stopped == 0
                         ? "No node was running."

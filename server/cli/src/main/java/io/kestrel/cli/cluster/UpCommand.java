@@ -116,7 +116,8 @@ public final class UpCommand implements Callable<Integer> {
                         Objects.requireNonNullElse(replicas, 0),
                         Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT))
                 .detached(detach)
-                .secure(secure);
+                .secure(secure)
+                .inheritingSettings();
         return options.jvmFlags(fullSpeed ? JvmFlags::trainedForSpeed : JvmFlags::forKeeping);
     }
 
@@ -152,7 +153,7 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private void requireResumable(ClusterFile earlier) {
-        if (!new RunningNodes(earlier).list().isEmpty()) {
+        if (!new RunningNodes(dir, earlier).list().isEmpty()) {
             throw new CommandFailure(
                     ExitCode.FAILED,
                     "The cluster in " + dir + " is running already. Stop it first with 'kestrel down --dir " + dir
@@ -216,7 +217,7 @@ public final class UpCommand implements Callable<Integer> {
 
     /** Lasts while any node runs, since a script may kill some and start them again. */
     private int runInForeground(LocalCluster cluster) {
-        var running = new RunningNodes(ClusterFile.readFrom(dir).orElseThrow());
+        var running = new RunningNodes(dir, ClusterFile.readFrom(dir).orElseThrow());
         var stopOnSignal = new Thread(running::stop);
         Runtime.getRuntime().addShutdownHook(stopOnSignal);
         output.note("Press Ctrl-C to stop it.");

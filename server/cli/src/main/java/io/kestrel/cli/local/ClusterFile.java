@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -55,9 +57,13 @@ public record ClusterFile(String cluster, boolean founded, String voters, List<N
     void writeTo(Path dir) {
         Path draft = dir.resolve(NAME + ".tmp");
         try {
-            Files.createDirectories(dir);
+            Disk.createDirectory(dir);
             Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+            try (var written = FileChannel.open(draft)) {
+                written.force(true);
+            }
             Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+            Disk.syncDirectory(dir);
         } catch (IOException e) {
             throw new ClusterException("Cannot write " + dir.resolve(NAME) + ": " + e, e);
         }

@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
  * @param jvmFlags the flags of each voter, given the number of voters
  * @param detached whether the nodes outlive this process
  * @param secure whether they use TLS and tokens. A cluster that has once done so always does.
+ * @param inheritsSettings whether they take the settings in this process's environment; see {@link InheritedSettings}
  * @param customiser called once for each node, added ones included, before it first starts
  */
 public record ClusterOptions(
@@ -22,29 +23,41 @@ public record ClusterOptions(
         IntFunction<List<String>> jvmFlags,
         boolean detached,
         boolean secure,
+        boolean inheritsSettings,
         UnaryOperator<NodeSpec> customiser) {
 
     /** Three voters, sized for speed, on free ports. */
     public static ClusterOptions in(Path dir) {
         return new ClusterOptions(
-                dir.toAbsolutePath().normalize(), 3, 0, 0, JvmFlags::trainedForSpeed, false, false, spec -> spec);
+                dir.toAbsolutePath().normalize(),
+                3,
+                0,
+                0,
+                JvmFlags::trainedForSpeed,
+                false,
+                false,
+                false,
+                spec -> spec);
     }
 
     public ClusterOptions nodes(int count) {
-        return new ClusterOptions(dir, count, replicas, basePort, jvmFlags, detached, secure, customiser);
+        return new ClusterOptions(
+                dir, count, replicas, basePort, jvmFlags, detached, secure, inheritsSettings, customiser);
     }
 
     /** Read replicas, besides the voters. They are small nodes. */
     public ClusterOptions replicas(int count) {
-        return new ClusterOptions(dir, nodes, count, basePort, jvmFlags, detached, secure, customiser);
+        return new ClusterOptions(
+                dir, nodes, count, basePort, jvmFlags, detached, secure, inheritsSettings, customiser);
     }
 
     public ClusterOptions basePort(int port) {
-        return new ClusterOptions(dir, nodes, replicas, port, jvmFlags, detached, secure, customiser);
+        return new ClusterOptions(dir, nodes, replicas, port, jvmFlags, detached, secure, inheritsSettings, customiser);
     }
 
     public ClusterOptions jvmFlags(IntFunction<List<String>> flags) {
-        return new ClusterOptions(dir, nodes, replicas, basePort, flags, detached, secure, customiser);
+        return new ClusterOptions(
+                dir, nodes, replicas, basePort, flags, detached, secure, inheritsSettings, customiser);
     }
 
     /** See {@link JvmFlags#light}. */
@@ -53,11 +66,18 @@ public record ClusterOptions(
     }
 
     public ClusterOptions detached(boolean outliveThisProcess) {
-        return new ClusterOptions(dir, nodes, replicas, basePort, jvmFlags, outliveThisProcess, secure, customiser);
+        return new ClusterOptions(
+                dir, nodes, replicas, basePort, jvmFlags, outliveThisProcess, secure, inheritsSettings, customiser);
     }
 
     public ClusterOptions secure(boolean tlsAndTokens) {
-        return new ClusterOptions(dir, nodes, replicas, basePort, jvmFlags, detached, tlsAndTokens, customiser);
+        return new ClusterOptions(
+                dir, nodes, replicas, basePort, jvmFlags, detached, tlsAndTokens, inheritsSettings, customiser);
+    }
+
+    /** Only for a cluster that the user has asked for, and keeps. */
+    public ClusterOptions inheritingSettings() {
+        return new ClusterOptions(dir, nodes, replicas, basePort, jvmFlags, detached, secure, true, customiser);
     }
 
     /** Applied after any earlier customiser. */
@@ -70,6 +90,7 @@ public record ClusterOptions(
                 jvmFlags,
                 detached,
                 secure,
+                inheritsSettings,
                 spec -> change.apply(customiser.apply(spec)));
     }
 }

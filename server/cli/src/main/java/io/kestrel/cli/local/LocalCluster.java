@@ -240,6 +240,10 @@ public final class LocalCluster implements AutoCloseable {
         return foundingVoters;
     }
 
+    boolean inheritsSettings() {
+        return options.inheritsSettings();
+    }
+
     boolean detached() {
         return options.detached();
     }

@@ -239,6 +239,7 @@ public final class LocalNode {
                     .redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+            if (!cluster.inheritsSettings()) InheritedSettings.removeFrom(builder);
             Process started = builder.start();
             if (!cluster.detached()) Reaper.watch(started);
             endedOnPurpose = false;

@@ -1,6 +1,9 @@
 package io.kestrel.cli.local;
 
 import io.kestrel.cli.common.ClusterException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -13,10 +16,21 @@ import java.util.List;
 public final class RunningNodes {
     private static final Duration POLITE_STOP = Duration.ofSeconds(20);
 
+    private final Path dir;
     private final ClusterFile cluster;
 
-    public RunningNodes(ClusterFile cluster) {
+    /** @param cluster as read from {@code dir} */
+    public RunningNodes(Path dir, ClusterFile cluster) {
+        this.dir = dir;
         this.cluster = cluster;
+    }
+
+    /** The nodes that have no process. Whatever answers at their addresses belongs to another cluster. */
+    public List<ClusterFile.Node> stopped() {
+        List<List<String>> running = list().stream().map(Processes::arguments).toList();
+        return cluster.nodes().stream()
+                .filter(node -> running.stream().noneMatch(arguments -> runs(arguments, node)))
+                .toList();
     }
 
     public List<ProcessHandle> list() {
@@ -48,12 +62,19 @@ public final class RunningNodes {
 
     private boolean isOurs(ProcessHandle process) {
         List<String> arguments = Processes.arguments(process);
-        // The folder counts too, because a copy of a cluster's folder has the same name.
-        return has(arguments, "--cluster", cluster.cluster())
-                && cluster.nodes().stream().anyMatch(node -> has(arguments, "--data", node.dataDir()));
+        return cluster.nodes().stream().anyMatch(node -> runs(arguments, node));
     }
 
-    private static boolean has(List<String> arguments, String option, String value) {
-        return Collections.indexOfSubList(arguments, List.of(option, value)) >= 0;
+    /** A copy of a cluster's folder has the same name and records the same paths, so where it really lies counts. */
+    private boolean runs(List<String> arguments, ClusterFile.Node node) {
+        int data = arguments.indexOf("--data");
+        if (data < 0 || data + 1 == arguments.size()) return false;
+        if (Collections.indexOfSubList(arguments, List.of("--cluster", cluster.cluster())) < 0) return false;
+        Path folder = Path.of(arguments.get(data + 1));
+        try {
+            return folder.endsWith(node.id()) && Files.isSameFile(folder.resolveSibling("."), dir);
+        } catch (IOException gone) {
+            return false;
+        }
     }
 }

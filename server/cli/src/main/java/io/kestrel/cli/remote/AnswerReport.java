@@ -71,6 +71,8 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
     /** Returns the exit code. */
     int print(Output output, String key) {
         output.result(() -> text, () -> json.put("key", key));
+        // Without its key, nobody could settle an unknown outcome.
+        if (output.isClosed()) output.note(text);
         return exitCode;
     }
 

@@ -10,6 +10,7 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,8 +34,12 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers) {
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
         var probe = new ClusterProbe(answers);
         Credentials credentials = connection.credentials();
+        Set<String> vacated = connection.vacated();
+        List<String> first = new ArrayList<>(connection.addresses());
+        first.forEach(address -> answers.put(address, Optional.empty()));
+        first.removeAll(vacated);
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
-            answers.putAll(ask(runtime, credentials, connection.addresses(), timeout));
+            answers.putAll(ask(runtime, credentials, first, timeout));
             for (List<String> next = probe.notYetAsked(); !next.isEmpty(); next = probe.notYetAsked())
                 answers.putAll(ask(runtime, credentials, next, timeout));
         }

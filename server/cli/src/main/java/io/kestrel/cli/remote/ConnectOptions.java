@@ -3,8 +3,10 @@ package io.kestrel.cli.remote;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.RunningNodes;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
@@ -14,10 +16,13 @@ import io.kestrel.model.UnavailableException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,6 +82,24 @@ public final class ConnectOptions {
         return addressesIn(Path.of(UpCommand.DEFAULT_DIR)).orElse(List.of("127.0.0.1:" + UpCommand.DEFAULT_BASE_PORT));
     }
 
+    /**
+     * Where not to ask: at the addresses of a local cluster's nodes that do not run. Local clusters take turns on the same
+     * ports, so another may answer there.
+     */
+    Set<String> vacated() {
+        Path folder = localFolder().orElse(null);
+        if (folder == null) return Set.of();
+        ClusterFile cluster = ClusterFile.readFrom(folder).orElseThrow();
+        List<ClusterFile.Node> stopped = new RunningNodes(folder, cluster).stopped();
+        if (stopped.size() == cluster.nodes().size()) {
+            throw new CommandFailure(
+                    ExitCode.UNAVAILABLE,
+                    "The cluster in %s is not running. Start it with 'kestrel up --dir %s', or name another with --dir or --connect."
+                            .formatted(folder, folder));
+        }
+        return stopped.stream().map(ClusterFile.Node::grpc).collect(Collectors.toSet());
+    }
+
     Duration timeout() {
         return timeoutOr(DEFAULT_TIMEOUT);
     }
@@ -89,7 +112,10 @@ public final class ConnectOptions {
     }
 
     public KestrelClient open() {
-        return KestrelClient.builder(addresses())
+        // The client pins the history of the first to answer, and so avoids strangers at the addresses that it learns.
+        List<String> own = new ArrayList<>(addresses());
+        own.removeAll(vacated());
+        return KestrelClient.builder(own)
                 .credentials(credentials())
                 .timeout(timeout())
                 .build();
@@ -111,10 +137,12 @@ public final class ConnectOptions {
     }
 
     private Optional<Secrets> ownSecrets() {
+        return localFolder().flatMap(folder -> ClusterFile.readFrom(folder).flatMap(file -> file.secretsIn(folder)));
+    }
+
+    private Optional<Path> localFolder() {
         Path local = dir != null || given != null ? dir : Path.of(UpCommand.DEFAULT_DIR);
-        return Optional.ofNullable(local)
-                .filter(folder -> Files.exists(folder.resolve(ClusterFile.NAME)))
-                .flatMap(folder -> ClusterFile.readFrom(folder).flatMap(file -> file.secretsIn(folder)));
+        return Optional.ofNullable(local).filter(folder -> Files.exists(folder.resolve(ClusterFile.NAME)));
     }
 
     private static Optional<List<String>> addressesIn(Path dir) {

@@ -12,11 +12,9 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleViolations;
-import io.kestrel.model.UnavailableException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,11 +62,12 @@ public final class RuleCommand {
     void set(
             @Parameters(paramLabel = "NAME", description = "Letters, digits and . _ : -") String name,
             @Mixin RuleOptions options,
+            @Mixin ChangeKey key,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
         Rule rule = options.toRule(name);
         try (KestrelClient client = connection.open()) {
-            Position position = settle(() -> client.admin().setRule(rule));
+            Position position = key.settle(client.admin(), name, rule);
             output.result(
                     () -> "%s holds for every append after position %s.".formatted(name, position),
                     () -> toJson(rule).put("position", position.value()));
@@ -78,11 +77,15 @@ public final class RuleCommand {
     }
 
     @Command(description = "Remove a rule. Keys that it has declined stay closed.")
-    void remove(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectOptions connection, @Mixin Output output) {
+    void remove(
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin ChangeKey key,
+            @Mixin ConnectOptions connection,
+            @Mixin Output output) {
         try (KestrelClient client = connection.open()) {
             boolean existed =
                     client.admin().rules().stream().anyMatch(rule -> rule.name().equals(name));
-            Position position = settle(() -> client.admin().removeRule(name));
+            Position position = key.settle(client.admin(), name, null);
             output.result(
                     () -> existed
                             ? "%s is removed, as of position %s.".formatted(name, position)
@@ -146,16 +149,6 @@ public final class RuleCommand {
             broken.addAndGet(page.violations().size());
             after = page.resumeAfter();
         } while (!after.isEmpty() && !output.isClosed());
-    }
-
-    private static Position settle(Supplier<Position> change) {
-        try {
-            return change.get();
-        } catch (UnavailableException e) {
-            throw new CommandFailure(
-                    ExitCode.UNKNOWN,
-                    "The change may or may not take effect: " + e.getMessage() + "\nRun the same command again.");
-        }
     }
 
     private static ObjectNode toJson(Rule rule) {

@@ -41,6 +41,31 @@ public final class Disk {
         syncDirectory(parent);
     }
 
+    /** Makes a folder that another tool has written survive a power loss, with all that it holds or links to. */
+    public static void syncTree(Path root) throws IOException {
+        syncContents(root);
+        Path parent = root.toAbsolutePath().getParent();
+        if (parent != null && Files.isReadable(parent)) syncDirectory(parent);
+    }
+
+    private static void syncContents(Path folder) throws IOException {
+        try (var entries = Files.newDirectoryStream(folder)) {
+            for (Path entry : entries) {
+                String name = entry.getFileName().toString();
+                // Closing a file drops every lock that this process has on it.
+                if (name.equalsIgnoreCase("lock") || name.equals("lost+found")) continue;
+                if (Files.isDirectory(entry)) {
+                    syncContents(entry);
+                } else if (Files.isRegularFile(entry)) {
+                    try (var file = FileChannel.open(entry, StandardOpenOption.READ)) {
+                        file.force(true);
+                    }
+                }
+            }
+        }
+        syncDirectory(folder);
+    }
+
     /** Deletes the folder and all that it holds, if it exists. Nothing is synced. */
     public static void deleteTree(Path root) throws IOException {
         if (!Files.exists(root)) return;

@@ -11,7 +11,6 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.FolderLock;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -109,6 +108,8 @@ public final class ImportFolder implements AutoCloseable {
         index.check(batches.endOfFullBatches());
         // A pledge that came with a copy is another node's.
         if (!isChecked()) DataFolder.withdrawPledge(path);
+        // The check may have read only the page cache, since tools that copy do not sync.
+        Disk.syncTree(path);
         mark.setChecked();
     }
 
@@ -166,13 +167,8 @@ public final class ImportFolder implements AutoCloseable {
         Disk.deleteTree(to);
         if (!Files.exists(from)) return;
         try (Stream<Path> tree = Files.walk(from)) {
-            List<Path> copies = tree.map(from::relativize).toList();
-            for (Path name : copies) Files.copy(from.resolve(name), to.resolve(name));
-            for (Path name : copies) {
-                try (var file = FileChannel.open(to.resolve(name))) {
-                    file.force(true);
-                }
-            }
+            for (Path name : tree.map(from::relativize).toList()) Files.copy(from.resolve(name), to.resolve(name));
         }
+        Disk.syncTree(to);
     }
 }

@@ -190,6 +190,29 @@ class ImporterTest {
     }
 
     @Test
+    void aCopyThatHasPassedItsCheckSurvivesAPowerCut() throws IOException {
+        Path original = root.resolve("original");
+        ChainHead head = run(original, events(1, 3000));
+        Path undo = root.resolve("undo");
+        Path copy = root.resolve("copy");
+        Path unsynced = new FaultyDisk(undo, new DiskHealth() {}, _ -> false).wrap(copy);
+        try (Stream<Path> files = Files.walk(original)) {
+            for (Path file : files.toList()) {
+                Path target = unsynced.resolve(original.relativize(file).toString());
+                if (Files.isDirectory(file)) Files.createDirectory(target);
+                else Files.write(target, Files.readAllBytes(file));
+            }
+        }
+
+        check(unsynced);
+        PowerCut.apply(undo, PowerCut.Survivors.NONE, new SplittableRandom(1));
+
+        assertThat(isStartable(copy)).isTrue();
+        assertThat(check(copy)).isEqualTo(head);
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
     void aCopiedIndexWithAWrongEntryUnderRightChecksumsIsMadeAgain() throws IOException, RocksDBException {
         Path original = root.resolve("original");
         run(original, events(1, 1000));

@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.fleet;
 
+import io.kestrel.cli.local.InheritedSettings;
 import io.kestrel.cli.local.NodeHttp;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -45,6 +46,7 @@ final class FleetNode {
     void start() {
         if (child != null) return;
         var builder = new ProcessBuilder(command);
+        InheritedSettings.removeFrom(builder);
         // Otherwise glibc keeps a pool of freed memory for nearly every thread.
         builder.environment().put("MALLOC_ARENA_MAX", "2");
         child = new Child(builder, log, false);

@@ -1,0 +1,52 @@
+package io.kestrel.cli.remote;
+
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.client.Admin;
+import io.kestrel.model.Keys;
+import io.kestrel.model.Position;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
+import io.kestrel.model.UnavailableException;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Makes a change of the rules safe to repeat. A repeat with a new key would leave the first copy free to arrive later. */
+final class ChangeKey {
+    @Option(
+            names = {"-k", "--key"},
+            paramLabel = "KEY",
+            description = "An idempotency key, to settle a change whose outcome was unknown.")
+    @Nullable
+    String given;
+
+    /** @param rule null to remove it */
+    Position settle(Admin admin, String name, @Nullable Rule rule) {
+        var change = new RuleChange(name, rule, Objects.requireNonNullElseGet(given, Keys::next));
+        Position position;
+        try {
+            position = admin.change(change);
+        } catch (UnavailableException e) {
+            throw new CommandFailure(
+                    ExitCode.UNKNOWN,
+                    "%s\nTo settle it, repeat this command with --key %s\nUntil then it could undo a later change."
+                            .formatted(e.getMessage(), change.key()));
+        }
+        if (given != null && !isInForce(admin, change)) {
+            throw new CommandFailure(
+                    ExitCode.CONFLICT,
+                    "That change was made at position %s, and %s has been changed since. To make it again, leave out --key."
+                            .formatted(position, name));
+        }
+        return position;
+    }
+
+    private static boolean isInForce(Admin admin, RuleChange change) {
+        Optional<Rule> present = admin.rules().stream()
+                .filter(rule -> rule.name().equals(change.name()))
+                .findAny();
+        return present.equals(Optional.ofNullable(change.rule()));
+    }
+}
