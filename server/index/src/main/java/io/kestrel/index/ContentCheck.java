@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ContentCheck {
     private static final int ENTRIES_BETWEEN_PROGRESS = 1 << 14;
 
+    private final IndexCheckpoint checkpoint;
     private final TypeCodes typeCodes;
     private long digest;
     /** Each sealed block adds its end, and every block takes away its start. Blocks that follow each other cancel out. */
@@ -45,7 +46,8 @@ public final class ContentCheck {
     private long closedKeys;
     private long codedTypes;
 
-    private ContentCheck(TypeCodes typeCodes) {
+    ContentCheck(IndexCheckpoint checkpoint, TypeCodes typeCodes) {
+        this.checkpoint = checkpoint;
         this.typeCodes = typeCodes;
     }
 
@@ -67,15 +69,18 @@ public final class ContentCheck {
                 throw new DamagedIndexException("it does not end at position " + head.position());
             OptionalLong claimed = store.get(ContentDigest.key(), value -> ContentDigest.decode(value, head));
             requireThat(claimed.equals(OptionalLong.of(digest)), "its source computed another digest from the log");
-            var whole = new ContentCheck(files.typeCodes(checkpoint.typeCodesAssigned()));
+            var whole = new ContentCheck(checkpoint, files.typeCodes(checkpoint.typeCodesAssigned()));
             whole.scan(store, 2 * options.threads() - 1, onProgress);
-            requireThat(
-                    whole.digest + ContentDigest.ofRules(files.rules()) == digest,
-                    "its postings, keys or rules are not those of the log");
-            requireThat(whole.looseEnds == 0, "a block's counts do not follow from the blocks before it");
-            requireThat(whole.closedKeys == checkpoint.closedKeys(), "its count of closed keys is wrong");
-            requireThat(whole.codedTypes == checkpoint.typeCodesAssigned(), "it has a code for a type with no events");
+            whole.requireDigest(digest);
         }
+    }
+
+    /** Once every entry has been added. */
+    void requireDigest(long ofLog) {
+        requireThat(digest == ofLog, "its postings, keys or rules are not those of the log");
+        requireThat(looseEnds == 0, "a block's counts do not follow from the blocks before it");
+        requireThat(closedKeys == checkpoint.closedKeys(), "its count of closed keys is wrong");
+        requireThat(codedTypes == checkpoint.typeCodesAssigned(), "it has a code for a type with no events");
     }
 
     private void scan(RocksStore store, int threads, Runnable onProgress) {
@@ -99,7 +104,7 @@ public final class ContentCheck {
     }
 
     private ContentCheck scanRange(IndexStore store, byte[] from, byte @Nullable [] to, Runnable onProgress) {
-        var part = new ContentCheck(typeCodes);
+        var part = new ContentCheck(checkpoint, typeCodes);
         return store.scan(from, IndexStore.Cache.SPARE, entries -> {
             for (long seen = 0;
                     entries.key() instanceof byte[] key && (to == null || Arrays.compareUnsigned(key, to) < 0);
@@ -118,11 +123,13 @@ public final class ContentCheck {
         codedTypes += part.codedTypes;
     }
 
-    private void add(byte[] key, byte[] value) {
+    void add(byte[] key, byte[] value) {
         requireThat(key.length > 0 && value.length > 0, "it has an empty entry");
         if (key[0] == Name.BLOCK) addSealedBlock(key, PostingBlock.decode(value, true));
         else if (key[0] == Name.TAG || key[0] == Name.TYPE) addTail(key, PostingBlock.decode(value, false));
         else if (key[0] >= Name.TEXT_KEY && key[0] <= Name.TIMED_KEY) addKey(key, value);
+        else if (Arrays.equals(key, ControlValues.rulesKey()))
+            digest += ContentDigest.ofRules(ControlValues.decodeRules(value));
         else requireThat(isReadByName(key), "it has an entry of an unknown kind");
     }
 
@@ -130,7 +137,6 @@ public final class ContentCheck {
         return (key[0] == Name.TYPE_CODE && key.length == 3)
                 || Arrays.equals(key, TailCompactionMark.key())
                 || Arrays.equals(key, IndexCheckpoint.key())
-                || Arrays.equals(key, ControlValues.rulesKey())
                 || Arrays.equals(key, ContentDigest.key());
     }
 

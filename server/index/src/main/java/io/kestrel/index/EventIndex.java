@@ -119,11 +119,6 @@ public final class EventIndex implements AutoCloseable {
         IndexFolder.setAside(folder);
     }
 
-    /** What is wrong with each damaged file of a closed index. Changes nothing. */
-    public static List<String> damagedFiles(Path folder) {
-        return IndexScrubber.damagedFilesIn(folder);
-    }
-
     /** @throws DamagedIndexException if this file of a checkpoint is a table, and fails its checksums */
     public static void requireSoundFile(Path file) {
         IndexScrubber.requireSound(file);
@@ -246,6 +241,11 @@ public final class EventIndex implements AutoCloseable {
     /** A further step of {@link #verify}. Returns the bytes read, which are none if the file has been compacted away. */
     public long verifyFile(long number) {
         return database.verifyFile(number);
+    }
+
+    /** Begins to read all that the files hold, to hold it against the log. Null if they hold nothing. */
+    public @Nullable ContentScan scanContents() {
+        return ContentScan.of(database);
     }
 
     /**

@@ -6,6 +6,7 @@ import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.log.batch.Batch;
@@ -88,11 +89,11 @@ final class HandOverSimulation implements AutoCloseable {
     }
 
     void run(int steps) throws IOException {
-        for (int step = 0; step < steps; step++) step();
+        for (int step = 0; step < steps; step++) step(step);
         restartPolitely(steps / 2);
     }
 
-    private void step() throws IOException {
+    private void step(int step) throws IOException {
         int choice = random.nextInt(100);
         if (choice < 55) add();
         else if (choice < 70)
@@ -104,9 +105,22 @@ final class HandOverSimulation implements AutoCloseable {
         else views.add(index.view());
         if (random.nextInt(3) == 0) index.flusher().loadTermBloomFilter(1 << random.nextInt(11));
         if (random.nextInt(8) == 0) sweep();
+        if (step % 64 == 0) holdFilesAgainstLog();
 
         traffic.interrogate(index.view(), history);
         if (!views.isEmpty()) traffic.interrogate(views.get(random.nextInt(views.size())), history);
+    }
+
+    private void holdFilesAgainstLog() {
+        try (ContentScan scan = index.scanContents()) {
+            if (scan == null) return;
+            while (!scan.isOver()) scan.step();
+            var digest = new LogDigest();
+            history.batches.stream()
+                    .takeWhile(batch -> !scan.head().isBefore(batch.head()))
+                    .forEach(digest::add);
+            scan.requireDigest(digest.value());
+        }
     }
 
     private void add() {

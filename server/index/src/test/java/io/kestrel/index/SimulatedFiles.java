@@ -80,6 +80,20 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
         }
 
         @Override
+        public Snapshot snapshot() {
+            NavigableMap<byte[], byte[]> copy = new TreeMap<>(stored);
+            return new Snapshot() {
+                @Override
+                public <T> T scan(byte[] firstKey, Scan<T> scan) {
+                    return new Place(copy, firstKey).give(scan);
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
         public Path folder() {
             return Path.of("simulated");
         }
@@ -95,11 +109,7 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
                 failsTheNextScan = false;
                 throw new UncheckedIOException(new IOException("Too many open files"));
             }
-            try {
-                return scan.over(new Place(firstKey));
-            } catch (RocksDBException e) {
-                throw new AssertionError(e);
-            }
+            return new Place(stored, firstKey).give(scan);
         }
 
         @Override
@@ -157,11 +167,21 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
         public void close() {}
     }
 
-    private final class Place implements IndexStore.Entries {
+    private static final class Place implements IndexStore.Entries {
+        private final NavigableMap<byte[], byte[]> stored;
         private Map.@Nullable Entry<byte[], byte[]> entry;
 
-        Place(byte[] firstKey) {
+        Place(NavigableMap<byte[], byte[]> stored, byte[] firstKey) {
+            this.stored = stored;
             entry = stored.ceilingEntry(firstKey);
+        }
+
+        <T> T give(IndexStore.Scan<T> scan) {
+            try {
+                return scan.over(this);
+            } catch (RocksDBException e) {
+                throw new AssertionError(e);
+            }
         }
 
         @Override

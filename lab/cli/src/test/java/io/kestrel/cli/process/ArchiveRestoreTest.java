@@ -7,9 +7,6 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.encoding.Name;
-import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
@@ -156,13 +153,7 @@ class ArchiveRestoreTest extends ArchiveFixture {
         fill(10_000);
         LocalNode node = cluster.leader();
         node.stop();
-        try (var store = new RocksStore(node.dataDir().resolve("index"), IndexOptions.SMALL)) {
-            store.call(rocks -> {
-                rocks.delete(Name.tag("seat:A1").bytes);
-                rocks.compactRange();
-                return true;
-            });
-        }
+        WrongIndex.lacking("seat:A1", node.dataDir());
         node.reconfigure(spec -> spec.plusArguments("--archive", place, "--archive-checkpoint-seconds", "1"));
         node.start();
         await("a checkpoint", () -> newestCheckpoint(place) > 0);

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
-import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.encoding.Name;
-import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.net.FaultyNetwork;
@@ -55,13 +52,7 @@ class CopiedIndexFilesTest extends CopiedFilesFixture {
         LocalNode source = cluster.followers().getLast();
         String seat = aSoldSeat();
         source.stop();
-        try (var store = new RocksStore(source.dataDir().resolve("index"), IndexOptions.SMALL)) {
-            store.call(rocks -> {
-                rocks.delete(Name.tag(seat).bytes);
-                rocks.compactRange();
-                return true;
-            });
-        }
+        WrongIndex.lacking(seat, source.dataDir());
         source.start();
         cluster.awaitReady();
         assertThat(count(source, Query.tagged(seat)))
@@ -77,6 +68,10 @@ class CopiedIndexFilesTest extends CopiedFilesFixture {
         assertThat(healing(receiver, "reports")).contains("copied from " + source.id() + " is not used");
         assertThat(healing(receiver, "indexesCopied")).isEqualTo("1");
         assertThat(count(receiver, Query.tagged(seat))).isPositive();
+
+        await("the source to be told", () -> healing(source, "reports").contains("The index is damaged"));
+        source.awaitReady();
+        assertThat(count(source, Query.tagged(seat))).isPositive();
     }
 
     @Test

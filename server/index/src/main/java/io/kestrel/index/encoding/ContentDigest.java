@@ -3,6 +3,7 @@ package io.kestrel.index.encoding;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlCodec;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -55,10 +56,12 @@ public final class ContentDigest {
         return join(ofBytes(name), ofBytes(stored));
     }
 
+    public static long ofRule(Rule rule) {
+        return ofBytes(ControlCodec.encode(List.of(new ControlRecord.RuleAdded(rule))));
+    }
+
     public static long ofRules(RuleSet rules) {
-        return rules.all().stream()
-                .mapToLong(rule -> ofBytes(ControlCodec.encode(List.of(new ControlRecord.RuleAdded(rule)))))
-                .sum();
+        return rules.all().stream().mapToLong(ContentDigest::ofRule).sum();
     }
 
     /** Loses nothing of either number, given the other, and each bit of them reaches every bit of the result. */

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -238,11 +239,20 @@ public final class IndexFiles {
     }
 
     public TypeCodes typeCodes(int assigned) {
+        try {
+            return typeCodes(assigned, this::read);
+        } catch (DamagedIndexException damage) {
+            throw database.remember(damage);
+        }
+    }
+
+    /** @param stored gives a key's value, or no bytes */
+    public static TypeCodes typeCodes(int assigned, UnaryOperator<byte[]> stored) {
         var codes = new TypeCodes();
         for (int code = 1; code <= assigned; code++) {
-            byte[] name = read(typeCodeKey(code));
+            byte[] name = stored.apply(typeCodeKey(code));
             if (name.length == 0 || codes.assign(name, 0, name.length, new Name(name).hash) != code)
-                throw database.remember(new DamagedIndexException("the name of event type " + code + " is missing"));
+                throw new DamagedIndexException("the name of event type " + code + " is missing");
         }
         return codes;
     }

@@ -2,6 +2,7 @@ package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -43,6 +44,19 @@ public interface IndexStore extends AutoCloseable {
         default void close() {}
     }
 
+    /** The store as it was at one moment. It keeps that moment's files on the disk until it is closed. For one thread. */
+    interface Snapshot extends AutoCloseable {
+        /** @throws java.io.UncheckedIOException if the store has been reopened since */
+        <T> T scan(byte[] firstKey, Scan<T> scan);
+
+        default <T> T get(byte[] key, Decoder<T> decoder) {
+            return scan(key, found -> decoder.decode(Arrays.equals(found.key(), key) ? found.value() : null));
+        }
+
+        @Override
+        void close();
+    }
+
     enum Cache {
         FILL,
         SPARE
@@ -68,6 +82,8 @@ public interface IndexStore extends AutoCloseable {
             }
         };
     }
+
+    Snapshot snapshot();
 
     /** Removes the new files that were never ingested. Call it before writing more. */
     void discardNewFiles();

@@ -43,10 +43,19 @@ public final class RocksStore implements IndexStore {
     private volatile @Nullable DamagedIndexException damage;
 
     public RocksStore(Path folder, IndexOptions options) {
+        this(folder, options, false);
+    }
+
+    /** Changes nothing in the folder, whose manifest must have been found sound. */
+    public static RocksStore readOnly(Path folder, IndexOptions options) {
+        return new RocksStore(folder, options, true);
+    }
+
+    private RocksStore(Path folder, IndexOptions options, boolean readOnly) {
         this.folder = folder;
         this.settings = new RocksSettings(options);
         try {
-            rocks = connect();
+            rocks = readOnly ? connectToRead() : connect();
         } catch (RuntimeException e) {
             settings.close();
             throw e;
@@ -63,6 +72,14 @@ public final class RocksStore implements IndexStore {
                 LOG.warn("The disk is full. The index in {} answers, but saves nothing until there is room.", folder);
                 return RocksDB.openReadOnly(settings.database, folder.toString());
             }
+        } catch (RocksDBException e) {
+            throw translate(e);
+        }
+    }
+
+    private RocksDB connectToRead() {
+        try {
+            return RocksDB.openReadOnly(settings.database, folder.toString());
         } catch (RocksDBException e) {
             throw translate(e);
         }
@@ -145,14 +162,43 @@ public final class RocksStore implements IndexStore {
 
             @Override
             public void close() {
-                long stamp = gate.readLock();
-                try {
-                    if (iterator != null && keptIterators.remove(iterator)) iterator.close();
-                } finally {
-                    gate.unlockRead(stamp);
-                }
+                if (iterator != null) release(iterator);
             }
         };
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        RocksIterator iterator = call(open -> {
+            RocksIterator made = open.newIterator(settings.scans);
+            keptIterators.add(made);
+            return made;
+        });
+        return new Snapshot() {
+            @Override
+            public <T> T scan(byte[] firstKey, Scan<T> scan) {
+                return call(_ -> {
+                    if (!iterator.isOwningHandle())
+                        throw new UncheckedIOException(new IOException("the index in " + folder + " was reopened"));
+                    iterator.seek(firstKey);
+                    return scan.over(new Iterated(iterator));
+                });
+            }
+
+            @Override
+            public void close() {
+                release(iterator);
+            }
+        };
+    }
+
+    private void release(RocksIterator iterator) {
+        long stamp = gate.readLock();
+        try {
+            if (keptIterators.remove(iterator)) iterator.close();
+        } finally {
+            gate.unlockRead(stamp);
+        }
     }
 
     private record Iterated(RocksIterator iterator) implements Entries {

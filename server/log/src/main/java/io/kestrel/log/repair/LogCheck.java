@@ -1,5 +1,6 @@
 package io.kestrel.log.repair;
 
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.segment.Hole;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -20,6 +22,12 @@ import java.util.function.LongConsumer;
  */
 public record LogCheck(int segments, Fingerprint last, List<String> problems, List<String> notes) {
     public static LogCheck of(Path directory, ChainHead origin, LongConsumer onBytesRead) throws IOException {
+        return of(directory, origin, onBytesRead, _ -> {});
+    }
+
+    /** @param onBatch hears of the intact batches, in order */
+    public static LogCheck of(Path directory, ChainHead origin, LongConsumer onBytesRead, Consumer<Batch> onBatch)
+            throws IOException {
         List<String> problems = new ArrayList<>();
         List<String> notes = new ArrayList<>();
         var tail = new TailRecovery(directory, origin);
@@ -28,7 +36,9 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
             Segment segment = tail.segments.get(i);
             boolean finished = i + 1 < tail.segments.size();
             long lastIndex = finished ? tail.segments.get(i + 1).firstIndex() - 1 : tail.tip.index();
-            var scan = SegmentScan.through(lastIndex, directory, segment, chain, onBytesRead);
+            var scan = SegmentScan.through(lastIndex, directory, segment, chain, onBytesRead, record -> {
+                if (record.batch() instanceof Batch batch) onBatch.accept(batch);
+            });
             Path file = segment.file(directory);
             for (Hole hole : scan.holes()) {
                 problems.add("%s: entries %d to %d, from byte %d on, are damaged or missing"

@@ -61,7 +61,21 @@ public final class SegmentScan {
     public static SegmentScan through(
             long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
             throws IOException {
-        return new SegmentScan(segment, before).readThrough(lastIndex, segment.file(directory), onBytesRead);
+        return through(lastIndex, directory, segment, before, onBytesRead, _ -> {});
+    }
+
+    /** @param onRecord hears of the intact records */
+    public static SegmentScan through(
+            long lastIndex,
+            Path directory,
+            Segment segment,
+            @Nullable ChainHead before,
+            LongConsumer onBytesRead,
+            Consumer<LogRecord> onRecord)
+            throws IOException {
+        var scan = new SegmentScan(segment, before);
+        scan.onRecord = onRecord;
+        return scan.readThrough(lastIndex, segment.file(directory), onBytesRead);
     }
 
     /** Scans a file that has just been written, and so through the page cache. {@code onRecord} hears of the intact records. */

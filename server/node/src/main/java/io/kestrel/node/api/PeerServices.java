@@ -17,6 +17,7 @@ public final class PeerServices {
     public static final int SERVES_WITH_ENTRY = PeerNetwork.FIRST_NODE_SERVICE + 14;
     public static final int VOTERS = PeerNetwork.FIRST_NODE_SERVICE + 15;
     public static final int STATUS = PeerNetwork.FIRST_NODE_SERVICE + 16;
+    public static final int INDEX_REJECTED = PeerNetwork.FIRST_NODE_SERVICE + 21;
     public static final int OUTLINE_DIGEST = PeerNetwork.FIRST_NODE_SERVICE + 24;
     public static final int FEED = PeerNetwork.FIRST_NODE_SERVICE + 32;
     public static final int RELAYED_APPEND = PeerNetwork.FIRST_NODE_SERVICE + 33;

@@ -38,6 +38,11 @@ record CopyPeer(Member member, PeerNetwork network) implements CopySource {
                 .thenApply(answer -> new Decoder(answer).number());
     }
 
+    /** Has it check its own index. If the message is lost, or it is of an earlier release, that is left to its scrubber. */
+    CompletableFuture<Boolean> tellOfRejectedIndex() {
+        return ask(PeerServices.INDEX_REJECTED, new byte[0]).handle((_, failure) -> failure == null);
+    }
+
     CompletableFuture<List<Member>> voters() {
         return ask(PeerServices.VOTERS, new byte[0]).thenApply(answer -> {
             List<Member> voters = new ArrayList<>();

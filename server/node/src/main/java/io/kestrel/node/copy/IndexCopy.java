@@ -26,6 +26,8 @@ final class IndexCopy {
     /** An index that the node built itself would take as much. The rest lets the log grow meanwhile. */
     private static final double ROOM_PER_BYTE = 1.5;
 
+    private record Testimony(CopyPeer witness, long digest) {}
+
     private final IndexOptions options;
     private final LocalState state;
     private final Incidents incidents;
@@ -46,7 +48,7 @@ final class IndexCopy {
         if (rejected.contains(source.id())) throw new CopyFailedException("its index has failed the check before");
         IndexListing listing = attempt.await(source.listIndex(leastPosition));
         ChainHead head = listing.end();
-        long digest = digestFromAnother(source, voters, head, attempt);
+        Testimony testimony = digestFromAnother(source, voters, head, attempt);
         FileCopier copier = attempt.begin(
                 "the index of " + source.id(), source.filesIn(listing.folder()), listing.files(), ROOM_PER_BYTE);
         copier.copyAll(listing.files(), options.threads() + 1);
@@ -54,8 +56,11 @@ final class IndexCopy {
 
         attempt.say("It is checking the index that it copied from " + source.id() + ".");
         try {
-            ContentCheck.require(attempt.staging(), options, head, digest, attempt::requireWanted);
+            ContentCheck.require(attempt.staging(), options, head, testimony.digest(), attempt::requireWanted);
         } catch (DamagedIndexException damage) {
+            // Either may be the one that is wrong, and would go on answering from its index.
+            if (source instanceof CopyPeer voter) attempt.await(voter.tellOfRejectedIndex());
+            attempt.await(testimony.witness().tellOfRejectedIndex());
             throw reject(source.id(), String.valueOf(damage.getMessage()), attempt);
         }
         return new VerifiedIndex(source.id(), head);
@@ -74,11 +79,12 @@ final class IndexCopy {
         if (replaced.getNow(false)) incidents.indexCopied();
     }
 
-    private static long digestFromAnother(CopySource source, OtherVoters voters, ChainHead head, CopyAttempt attempt) {
+    private static Testimony digestFromAnother(
+            CopySource source, OtherVoters voters, ChainHead head, CopyAttempt attempt) {
         for (CopyPeer witness : voters.peers()) {
             if (witness.id().equals(source.id())) continue;
             try {
-                return attempt.await(witness.indexDigestAt(head));
+                return new Testimony(witness, attempt.await(witness.indexDigestAt(head)));
             } catch (CopyFailedException failure) {
                 LOG.debug("{} gave no digest", witness.id(), failure);
             }
@@ -89,9 +95,8 @@ final class IndexCopy {
     private CopyFailedException reject(String source, String reason, CopyAttempt attempt) throws IOException {
         attempt.requireWanted();
         rejected.add(source);
-        incidents.report(
-                "The index that was copied from %s is not used: %s. Check both nodes' disks, and have that one's index rebuilt."
-                        .formatted(source, reason));
+        incidents.report("The index that was copied from %s is not used: %s. Check both nodes' disks and memory."
+                .formatted(source, reason));
         Disk.deleteTree(attempt.staging());
         return new CopyFailedException("it failed the check");
     }

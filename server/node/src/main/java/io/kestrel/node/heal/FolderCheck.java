@@ -1,6 +1,6 @@
 package io.kestrel.node.heal;
 
-import io.kestrel.index.EventIndex;
+import io.kestrel.index.ClosedIndexCheck;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.CheckedFile;
@@ -33,14 +33,15 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
             throw new StartupException(
                     "A node is running on " + folder + ". Stop it, or check it as it runs with --connect.");
         }
-        LogCheck log = LogCheck.of(folder.resolve("log"), ChainHead.EMPTY, onBytesRead);
+        var index = new ClosedIndexCheck(folder.resolve("index"));
+        LogCheck log = LogCheck.of(folder.resolve("log"), ChainHead.EMPTY, onBytesRead, index::add);
         List<String> problems = new ArrayList<>(log.problems());
         for (String name : CHECKED_FILES) {
             Path file = folder.resolve(name);
             if (Files.exists(file) && !CheckedFile.isIntact(Files.readAllBytes(file)))
                 problems.add(file + ": its checksum does not match");
         }
-        problems.addAll(EventIndex.damagedFiles(folder.resolve("index")));
+        problems.addAll(index.problems());
         return new FolderCheck(log.segments(), log.last(), List.copyOf(problems), log.notes());
     }
 

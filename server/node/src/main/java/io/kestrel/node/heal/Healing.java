@@ -12,6 +12,7 @@ import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Position;
 import io.kestrel.model.StartupException;
 import io.kestrel.model.Verification;
+import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.Loop;
@@ -19,6 +20,7 @@ import io.kestrel.node.work.ReadThrottle;
 import io.kestrel.node.work.Unavailable;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -51,6 +54,7 @@ public final class Healing implements AutoCloseable {
     private final LogRepairer repairer;
     private final List<Loop> loops = new CopyOnWriteArrayList<>();
     private final Object verifying = new Object();
+    private final AtomicBoolean auditWanted = new AtomicBoolean();
     private volatile @Nullable Watchers watchers;
     private volatile boolean stopping;
 
@@ -74,6 +78,10 @@ public final class Healing implements AutoCloseable {
         repairer = new LogRepairer(log.repair(), voters, lastResort, incidents, this::durableIndex, resync);
         repairService = new RepairService(log, this::reportOn, apart);
         repairService.serveOn(network);
+        network.serve(PeerServices.INDEX_REJECTED, _ -> {
+            onIndexRejected();
+            return CompletableFuture.completedFuture(new byte[0]);
+        });
         var mending = new Loop("log-repair", repairer::turn, config.onFatal());
         log.repair().onDamage(mending::signal);
         start(mending);
@@ -168,6 +176,29 @@ public final class Healing implements AutoCloseable {
         }
     }
 
+    /** The fault may as well be the other node's, or the network's. So only this node's own audit condemns its index. */
+    private void onIndexRejected() {
+        incidents.report("A copy of an index has failed another node's check. This node is checking its own.");
+        if (auditWanted.compareAndSet(false, true))
+            Thread.ofPlatform().name("kestrel-index-audit").daemon().start(this::auditIndex);
+    }
+
+    private void auditIndex() {
+        synchronized (verifying) {
+            auditWanted.set(false);
+            if (stopping || !(watchers instanceof Watchers started)) return;
+            try {
+                started.scrubber().auditIndex(atFullSpeed(), new ArrayList<>());
+            } catch (CancellationException stopped) {
+                // The scrubber audits it after the next start.
+            }
+        }
+    }
+
+    private ReadThrottle atFullSpeed() {
+        return new ReadThrottle(() -> VERIFY_BYTES_PER_SECOND, () -> 0, () -> stopping);
+    }
+
     private Verification verifyAlone() {
         synchronized (verifying) {
             return verifyNow();
@@ -177,13 +208,17 @@ public final class Healing implements AutoCloseable {
     private Verification verifyNow() {
         try {
             if (stopping || !(watchers instanceof Watchers started)) throw Unavailable.notReady();
-            var throttle = new ReadThrottle(() -> VERIFY_BYTES_PER_SECOND, () -> 0, () -> stopping);
+            ReadThrottle throttle = atFullSpeed();
             List<String> found = started.scrubber().pass(throttle);
             boolean whole = repairer.mendAll(true);
+            // After the repairs, since it needs every batch.
+            boolean audited = !whole || started.scrubber().auditIndex(throttle, found);
             Fingerprint agreed = started.chain().agreeNow();
             ChainHead head = agreed == null ? log.head() : agreed.chain();
-            List<String> problems = Stream.ofNullable(waitingFor(agreed != null))
-                    .map(reason -> "waiting for " + reason)
+            List<String> problems = Stream.concat(
+                            Stream.ofNullable(waitingFor(agreed != null)).map(reason -> "waiting for " + reason),
+                            Stream.ofNullable(
+                                    audited ? null : "its index could not be compared with its log; verify again"))
                     .toList();
             return new Verification(
                     config.id(),

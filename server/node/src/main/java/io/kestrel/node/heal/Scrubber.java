@@ -29,25 +29,44 @@ final class Scrubber {
     private final Consensus consensus;
     private final Indexer indexer;
     private final Incidents incidents;
+    /** For the passes in the background. */
+    private final IndexAudit audit;
 
     Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, Incidents incidents) {
         this.log = log;
         this.consensus = consensus;
         this.indexer = indexer;
         this.incidents = incidents;
+        audit = new IndexAudit(log, consensus::durableIndex);
     }
 
-    /** One pass over everything. Returns what it found wrong. */
+    /** One pass over every checksum. Returns what it found wrong. */
     List<String> pass(ReadThrottle throttle) {
-        return pass(throttle, Optional.empty(), _ -> {});
+        return pass(throttle, Optional.empty(), _ -> {}, null);
     }
 
-    /** The same, from where an unfinished one had got to. */
+    /** The same, from where an unfinished one had got to, and with an audit of the index beside it. */
     List<String> pass(ReadThrottle throttle, ScrubBookmark bookmark) {
-        return pass(throttle, bookmark.take(), bookmark::reached);
+        try (audit) {
+            return pass(throttle, bookmark.take(), bookmark::reached, audit);
+        }
     }
 
-    private List<String> pass(ReadThrottle throttle, Optional<Place> start, Consumer<Place> progress) {
+    /** Holds the index against the whole log, adding to {@code found}. Returns false if something got in the way. */
+    boolean auditIndex(ReadThrottle throttle, List<String> found) {
+        try (var afresh = new IndexAudit(log, consensus::durableIndex)) {
+            return advance(afresh, Long.MAX_VALUE, throttle, found);
+        }
+    }
+
+    private boolean advance(IndexAudit audit, long bytes, ReadThrottle throttle, List<String> found) {
+        EventIndex index = indexer.index();
+        if (index == null || index.damage() != null) return true;
+        return checkIndex(index, open -> audit.advance(open, bytes, throttle), found);
+    }
+
+    private List<String> pass(
+            ReadThrottle throttle, Optional<Place> start, Consumer<Place> progress, @Nullable IndexAudit audit) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
         log.repair().mendSegmentDigests().ifPresent(found::add);
         found.forEach(incidents::report);
@@ -69,7 +88,9 @@ final class Scrubber {
             }
             progress.accept(order.place());
             index = listIndex(index, order, start, found);
+            if (audit != null) advance(audit, throttle.bytes() - before, throttle, found);
         }
+        if (audit != null) advance(audit, Long.MAX_VALUE, throttle, found);
         incidents.scrubPasses.incrementAndGet();
         incidents.scrubbedBytes.addAndGet(throttle.bytes());
         return found;
@@ -110,7 +131,8 @@ final class Scrubber {
         });
     }
 
-    private void checkIndex(@Nullable EventIndex index, Consumer<EventIndex> check, List<String> found) {
+    /** Returns false if the check came to no verdict. */
+    private boolean checkIndex(@Nullable EventIndex index, Consumer<EventIndex> check, List<String> found) {
         try {
             if (index != null) check.accept(index);
         } catch (DamagedIndexException damage) {
@@ -119,6 +141,8 @@ final class Scrubber {
             indexer.rebuild(String.valueOf(damage.getMessage()));
         } catch (IndexClosedException | DamagedLogException | UncheckedIOException notNow) {
             LOG.debug("The index could not be checked in this pass", notNow);
+            return false;
         }
+        return true;
     }
 }

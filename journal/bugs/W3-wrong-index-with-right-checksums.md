@@ -1,0 +1,37 @@
+# W3. A wrong index with right checksums passed `verify`, led, and sold a seat twice
+
+## How it showed
+
+One tag was taken out of a stopped follower's index, through RocksDB, so that every checksum stayed right. That is what a
+bit that flips in memory leaves behind. `kestrel verify` passed the node. Given the lead, it sold the seat again.
+
+## Cause
+
+The scrubber compared the index with one batch of each segment, and otherwise checked only checksums. A sample cannot
+find an entry that should not be there at all. Only a copied index was read in full, and when such a copy failed, nobody
+told the voter that it came from.
+
+## Fix
+
+- `IndexAudit` reads every entry of the node's own index from one snapshot (`ContentScan`), computes the digest of the
+  log through the same head, and compares the two. It does not trust the digest that the index stores, which an earlier
+  release leaves out, but a mismatch with that one ends the audit early. An index that fails is rebuilt or copied.
+- Each pass of the scrubber includes an audit. It keeps the log's digest, so only its first audit reads the whole log.
+- `kestrel verify` runs an audit from the log's start, and so does `verify --data` (`ClosedIndexCheck`).
+- A node that rejects a copied index tells the source, and the voter that gave the digest. Each audits its own at once.
+
+The audit covers the files. What is only in memory is covered once it has been flushed, within 30 s. Bloom filters and
+caches are still checked only by the sampled batches. A wrong index can answer until the audit reaches its end.
+
+## Test
+
+`WrongIndexTest`, for the scrubber, `verify` and `verify --data`; all six cases failed without the fix.
+`CopiedIndexFilesTest.anIndexThatLacksOneSeatIsNotUsedAndAnotherVotersIs` now also requires that the source heals while
+its scrubber is stalled. `HandOverSimulation` audits the files as it goes.
+
+## Cost
+
+- A pass reads the index twice, and the first one after a start reads the log twice, at the same rate as before. `verify`
+  reads both twice.
+- While an audit reads the index, files that compaction has replaced stay on the disk. It lets them go if the disk fills.
+- One new peer call, `INDEX_REJECTED`. An earlier release refuses it, which is ignored.

@@ -1,0 +1,57 @@
+package io.kestrel.index;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.index.rocks.IndexScrubber;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks an index that is not in use: its checksums, and its contents against the log. It changes nothing. */
+public final class ClosedIndexCheck {
+    private final Path folder;
+    private final List<String> problems;
+    private final LogDigest digest = new LogDigest();
+    private ChainHead digested = ChainHead.EMPTY;
+    /** Null unless it is waiting for the log to reach its head. */
+    private @Nullable ContentScan contents;
+
+    /** Reads all of the index. */
+    public ClosedIndexCheck(Path folder) {
+        this.folder = folder;
+        problems = new ArrayList<>(IndexScrubber.damagedFilesIn(folder));
+        if (!problems.isEmpty() || !Files.exists(folder.resolve("CURRENT"))) return;
+        try (var store = RocksStore.readOnly(folder, IndexOptions.SMALL);
+                ContentScan scan = ContentScan.of(store)) {
+            while (scan != null && !scan.isOver()) scan.step();
+            contents = scan;
+        } catch (DamagedIndexException damage) {
+            problems.add(folder + ": " + damage.getMessage());
+        }
+    }
+
+    /** Takes the log's intact batches in order. After a gap it takes no more, since damage to the log is not the index's. */
+    public void add(Batch batch) {
+        if (contents == null || !digested.accepts(batch)) return;
+        digest.add(batch);
+        digested = batch.head();
+        if (digested.isBefore(contents.head())) return;
+        try {
+            // An index that is ahead of the committed log may end on a batch that this disk has yet to be given.
+            if (digested.equals(contents.head())) contents.requireDigest(digest.value());
+        } catch (DamagedIndexException damage) {
+            problems.add(folder + ": " + damage.getMessage());
+        }
+        contents = null;
+    }
+
+    public List<String> problems() {
+        return List.copyOf(problems);
+    }
+}

@@ -1,0 +1,106 @@
+package io.kestrel.index;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.log.batch.ChainHead;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ContentCheck} of an index that is in use. It reads the files as they were when it began, in steps that the
+ * caller paces. Whatever it finds wrong stops the index from answering. For one thread.
+ */
+public final class ContentScan implements AutoCloseable {
+    private static final int STEP_BYTES = 256 << 10;
+
+    private final IndexStore database;
+    private final IndexStore.Snapshot snapshot;
+    private final ChainHead head;
+    private final OptionalLong storedDigest;
+    private final ContentCheck contents;
+    /** Null once all has been read. */
+    private byte @Nullable [] nextKey = {};
+
+    private ContentScan(IndexStore database, IndexStore.Snapshot snapshot, IndexCheckpoint checkpoint) {
+        this.database = database;
+        this.snapshot = snapshot;
+        head = checkpoint.head();
+        storedDigest = snapshot.get(ContentDigest.key(), value -> ContentDigest.decode(value, head));
+        TypeCodes codes = IndexFiles.typeCodes(checkpoint.typeCodesAssigned(), key -> read(snapshot, key));
+        contents = new ContentCheck(checkpoint, codes);
+    }
+
+    /** Null if nothing has been flushed. */
+    static @Nullable ContentScan of(IndexStore database) {
+        IndexStore.Snapshot snapshot = database.snapshot();
+        ContentScan scan = null;
+        try {
+            byte[] checkpoint = read(snapshot, IndexCheckpoint.key());
+            if (checkpoint.length > 0) scan = new ContentScan(database, snapshot, IndexCheckpoint.decode(checkpoint));
+            return scan;
+        } catch (DamagedIndexException damage) {
+            throw database.remember(damage);
+        } finally {
+            if (scan == null) snapshot.close();
+        }
+    }
+
+    private static byte[] read(IndexStore.Snapshot snapshot, byte[] key) {
+        return snapshot.get(key, value -> value == null ? new byte[0] : value);
+    }
+
+    /** Where the files ended. */
+    public ChainHead head() {
+        return head;
+    }
+
+    public boolean isOver() {
+        return nextKey == null;
+    }
+
+    /**
+     * Returns how many bytes it read. The last step holds the contents against the digest that is stored with them, which
+     * finds most faults without the log.
+     */
+    public long step() {
+        long bytes = snapshot.scan(Objects.requireNonNull(nextKey), entries -> {
+            long read = 0;
+            for (nextKey = entries.key(); nextKey != null && read < STEP_BYTES; nextKey = entries.key()) {
+                byte[] value = entries.value();
+                contents.add(nextKey, value);
+                read += nextKey.length + value.length;
+                entries.next();
+            }
+            return read;
+        });
+        if (isOver()) {
+            snapshot.close();
+            storedDigest.ifPresent(this::requireDigest);
+        }
+        return bytes;
+    }
+
+    /**
+     * Once it is over.
+     *
+     * @param ofLog the digest of the log through {@link #head()}
+     * @throws DamagedIndexException if the contents have another
+     */
+    public void requireDigest(long ofLog) {
+        try {
+            contents.requireDigest(ofLog);
+        } catch (DamagedIndexException damage) {
+            throw database.remember(damage);
+        }
+    }
+
+    @Override
+    public void close() {
+        snapshot.close();
+    }
+}

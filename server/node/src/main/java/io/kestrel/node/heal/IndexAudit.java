@@ -1,0 +1,116 @@
+package io.kestrel.node.heal;
+
+import io.kestrel.index.ContentScan;
+import io.kestrel.index.EventIndex;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.read.BatchCursor;
+import io.kestrel.node.work.ReadThrottle;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds all that the index's files say against the log. Checksums cannot do that: a bit that flips in memory gets a right one
+ * when it is written. It reads the index, and then the log through the same head, and compares their digests. The log's is kept,
+ * so a later audit reads only what the log has gained. For one thread.
+ */
+final class IndexAudit implements AutoCloseable {
+    private final SegmentLog log;
+    private final LongSupplier durableIndex;
+    private LogDigest digest = new LogDigest();
+    private ChainHead digested;
+
+    /** The index that is being audited, or has been. */
+    private @Nullable EventIndex index;
+    /** Null unless an audit is under way. */
+    private @Nullable ContentScan scan;
+
+    private @Nullable BatchCursor batches;
+    private boolean hadRoom;
+
+    /** @param durableIndex the last entry that is both committed and in {@code log} */
+    IndexAudit(SegmentLog log, LongSupplier durableIndex) {
+        this.log = log;
+        this.durableIndex = durableIndex;
+        digested = log.chainAt(0);
+    }
+
+    /**
+     * Reads about so many bytes more, unless it has finished with this index. After an exception it begins again.
+     *
+     * @throws DamagedIndexException if the index differs from the log
+     */
+    @SuppressWarnings("ReferenceEquality")
+    void advance(EventIndex open, long bytes, ReadThrottle throttle) {
+        try {
+            if (open != index) begin(open);
+            for (long before = throttle.bytes(); scan != null && throttle.bytes() - before < bytes; )
+                throttle.accept(step(scan));
+        } catch (RuntimeException failure) {
+            close();
+            // It may have been this digest whose bit flipped.
+            if (failure instanceof DamagedIndexException) forgetLog();
+            throw failure;
+        }
+    }
+
+    private void begin(EventIndex open) {
+        close();
+        index = open;
+        hadRoom = log.hasRoom();
+        scan = open.scanContents();
+        if (scan != null && scan.head().isBefore(digested)) forgetLog();
+    }
+
+    private long step(ContentScan contents) {
+        if (contents.isOver()) return stepThroughLog(contents);
+        // The scan keeps on the disk what compaction has since replaced, so it starts afresh when the disk fills up.
+        if (hadRoom && !log.hasRoom() && index != null) {
+            begin(index);
+            return 0;
+        }
+        return contents.step();
+    }
+
+    private long stepThroughLog(ContentScan contents) {
+        if (nextBatchThrough(contents.head()) instanceof Batch batch) {
+            digest.add(batch);
+            digested = batch.head();
+            return batch.bytes().length;
+        }
+        // Otherwise the index is ahead of this log, or is of another. The indexer uses no such index.
+        if (digested.equals(contents.head())) contents.requireDigest(digest.value());
+        endScan();
+        return 0;
+    }
+
+    private @Nullable Batch nextBatchThrough(ChainHead end) {
+        if (!digested.isBefore(end)) return null;
+        if (batches == null) {
+            if (log.chainAt(durableIndex.getAsLong()).isBefore(end)) return null;
+            batches = log.batchesAfter(digested);
+        }
+        return batches.next();
+    }
+
+    private void forgetLog() {
+        digest = new LogDigest();
+        digested = log.chainAt(0);
+    }
+
+    private void endScan() {
+        if (scan != null) scan.close();
+        scan = null;
+        batches = null;
+    }
+
+    /** Ends the audit. The next {@link #advance} begins another. */
+    @Override
+    public void close() {
+        endScan();
+        index = null;
+    }
+}

@@ -1,0 +1,102 @@
+package io.kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Verification;
+import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.heal.FolderCheck;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An index whose checksums are right, but which is not what the log says. No sample of batches can find these faults. */
+class WrongIndexTest {
+    private static final byte[] NEVER_SOLD = Name.tag("seat:Z9").bytes;
+
+    enum Fault {
+        AN_EXTRA_POSTING,
+        /** As an earlier release leaves it, so that only the log can tell. */
+        AN_EXTRA_POSTING_AND_NO_DIGEST
+    }
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @EnumSource
+    void theScrubberFindsIt(Fault fault) {
+        makeIndexWith(fault);
+        try (var node = new ScriptedNode(folder, scrubbingAt(128 << 20)).committingAtOnce()) {
+            ScriptedNode.await(() -> node.node.state().indexer().rebuilds() == 1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void verifyFindsIt(Fault fault) {
+        makeIndexWith(fault);
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            assertThat(verify(node).toString()).contains("not those of the log");
+
+            ScriptedNode.await(() -> node.node.state().indexer().rebuilds() == 1
+                    && node.store().status().ready());
+            assertThat(verify(node).toString()).doesNotContain("index");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theCheckOfAStoppedNodeFindsItAndChangesNothing(Fault fault) throws IOException {
+        makeIndexWith(fault);
+        List<String> before = indexFiles();
+
+        assertThat(FolderCheck.of(folder, _ -> {}).problems())
+                .anyMatch(problem -> problem.contains("not those of the log"));
+        assertThat(indexFiles()).isEqualTo(before);
+    }
+
+    private void makeIndexWith(Fault fault) {
+        try (var node = new ScriptedNode(folder).committingAtOnce()) {
+            for (int seat = 1; seat <= 200; seat++) node.commit(Append.of(Event.of("Sold", "seat:A" + seat)));
+            ScriptedNode.await(() -> node.node.state().indexer().reached() == 200);
+        }
+        try (var store = new RocksStore(folder.resolve("index"), IndexOptions.TINY)) {
+            store.call(rocks -> {
+                rocks.put(NEVER_SOLD, rocks.get(Name.tag("seat:A1").bytes));
+                if (fault == Fault.AN_EXTRA_POSTING_AND_NO_DIGEST) rocks.delete(ContentDigest.key());
+                rocks.compactRange();
+                return true;
+            });
+        }
+    }
+
+    private static NodeSize scrubbingAt(long bytesPerSecond) {
+        return NodeSize.tiny().withLog(LogOptions.tiny().withScrubbing(bytesPerSecond, Duration.ofSeconds(1)));
+    }
+
+    private static Verification verify(ScriptedNode node) {
+        return node.node.administration().verify().join();
+    }
+
+    private List<String> indexFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(folder.resolve("index"))) {
+            return files.map(Path::toFile)
+                    .map(file -> file + " " + file.length() + " " + file.lastModified())
+                    .sorted()
+                    .toList();
+        }
+    }
+}
