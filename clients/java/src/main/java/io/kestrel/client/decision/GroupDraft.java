@@ -56,7 +56,8 @@ final class GroupDraft implements Facts {
         }
         current = decision;
         sawEarlierMembers = false;
-        return decision.logic.apply(this);
+        return Objects.requireNonNull(
+                decision.logic.apply(this), "a decision's logic must return a verdict: Verdict.append or Verdict.no");
     }
 
     @Override
@@ -106,7 +107,7 @@ final class GroupDraft implements Facts {
         for (Append member : members) {
             List<Clause> own = new ArrayList<>(member.condition().clauses());
             own.removeAll(shared);
-            trimmed.add(member.onlyIf(new Condition(own)));
+            trimmed.add(new Append(member.events(), new Condition(own), member.limits(), member.key(), member.wantsMissed(), false));
         }
         return new Group(new Condition(List.copyOf(shared)), trimmed);
     }

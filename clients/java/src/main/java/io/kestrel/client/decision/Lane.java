@@ -1,5 +1,11 @@
 package io.kestrel.client.decision;
 
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.Causes;
+import java.util.function.Consumer;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Conflict;
@@ -26,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  * sends one group. Nearly every lane holds a single decision for a single round.
  */
 final class Lane {
+    private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+
     // Well inside the store's limits on one request.
     private static final int MOST_QUERY_ITEMS = 900;
+    private static final int MOST_QUERY_NAMES = 14_000;
     private static final int MOST_DATA_BYTES = 1 << 20;
 
     /** Rounds start small. Hundreds of clients may have the same crowd, and all their first groups but one will lose. */
@@ -69,6 +78,25 @@ final class Lane {
     }
 
     void startRound() {
+        step(this::readOrDecide);
+    }
+
+    /** Nobody else would start the next round, so a lane that has failed must not keep its decisions, or its facts. */
+    private void step(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | Error bug) {
+            dropClaims();
+            Refused why = new Refused("the client failed: " + bug, Duration.ZERO);
+            for (PendingDecision<?> call : List.copyOf(queue)) {
+                if (call.needsARound()) call.giveUp(why);
+            }
+            queue.clear();
+            LOG.error("A round of decisions failed", bug);
+        }
+    }
+
+    private void readOrDecide() {
         if (isOver()) return;
         List<PendingDecision<?>> round = oldest();
         if (!expectsToLose) roundSize = Math.min(ROUND_GROWTH * roundSize, MOST_QUERY_ITEMS);
@@ -102,11 +130,16 @@ final class Lane {
         List<PendingDecision<?>> round = new ArrayList<>();
         Set<String> keys = new HashSet<>();
         int items = 0;
+        int names = 0;
         for (PendingDecision<?> call : queue) {
             items += 2 * call.decision.limitCount();
-            for (Fact<?> fact : call.decision.facts)
-                items += Math.max(1, fact.selection().query().items().size());
-            if (!round.isEmpty() && (items > MOST_QUERY_ITEMS || round.size() == roundSize || call.alone)) break;
+            for (Fact<?> fact : call.decision.facts) {
+                List<Query.Item> ofFact = fact.selection().query().items();
+                items += Math.max(1, ofFact.size());
+                for (Query.Item item : ofFact) names += item.types().size() + item.tags().size();
+            }
+            boolean fits = items <= MOST_QUERY_ITEMS && names <= MOST_QUERY_NAMES;
+            if (!round.isEmpty() && (!fits || round.size() == roundSize || call.alone)) break;
             if (call.decision.key == null || keys.add(call.decision.key)) round.add(call);
         }
         return round;
@@ -114,17 +147,21 @@ final class Lane {
 
     private void read(List<PendingDecision<?>> round, List<Selection> selections, boolean fresh) {
         Read read = new Read(selections, fresh ? Consistency.FRESH : Consistency.ANY);
-        decider.store.read(read, lastDeadline(round)).whenComplete((result, failure) -> {
-            if (failure == null) {
-                readings = Readings.of(selections, result);
-                decideAndAppend(round, fresh ? result.head() : null);
+        decider.store.read(read, lastDeadline(round)).whenComplete((result, failure) -> step(() -> {
+            if (failure != null) {
+                onFailedRead(round, Causes.unwrap(failure));
                 return;
             }
-            if (failure instanceof InvalidRequestException && round.size() > 1)
-                round.forEach(call -> call.alone = true);
-            else round.forEach(call -> call.fail(failure));
-            endRound();
-        });
+            readings = Readings.of(selections, result);
+            decideAndAppend(round, fresh ? result.head() : null);
+        }));
+    }
+
+    /** An invalid read does not say whose fact is at fault, so each then reads for itself. */
+    private void onFailedRead(List<PendingDecision<?>> round, Throwable failure) {
+        if (failure instanceof InvalidRequestException && round.size() > 1) round.forEach(call -> call.alone = true);
+        else round.forEach(call -> call.fail(failure));
+        endRound();
     }
 
     /** @param freshHead set if every reading comes from one fresh read, begun after all of these calls */
@@ -151,25 +188,27 @@ final class Lane {
             members.get(i).keyIsKnown = true;
             members.get(i).appending = true;
         }
-        decider.store.append(group, lastDeadline(members)).thenAccept(answers -> settle(group, members, answers));
+        decider.store.append(group, lastDeadline(members)).thenAccept(answers -> step(() -> settle(group, members, answers)));
     }
 
     /** Returns whether the call became a member of the group. */
     private static <R> boolean decide(PendingDecision<R> call, GroupDraft draft, @Nullable Position freshHead) {
-        Verdict<R> verdict;
-        try {
-            verdict = draft.verdictOf(call.decision);
-            if (verdict instanceof Verdict.Yes<R> yes) draft.add(yes.events(), call.key());
-        } catch (RuntimeException | Error fromItsCode) {
-            call.rethrow(fromItsCode);
-            return false;
-        }
         call.needsFreshRead = false;
-        if (!(verdict instanceof Verdict.No<R> no)) return true;
-        // A "no" appends nothing, so no condition guards it. It stands only on a fresh read of committed events.
+        Consumer<Position> ending;
+        try {
+            Verdict<R> verdict = draft.verdictOf(call.decision);
+            if (verdict instanceof Verdict.Yes<R> yes) {
+                draft.add(yes.events(), call.key());
+                return true;
+            }
+            ending = head -> call.onNo(((Verdict.No<R>) verdict).reason(), head);
+        } catch (RuntimeException | Error fromItsCode) {
+            ending = head -> call.rethrow(fromItsCode);
+        }
+        // A "no" or an exception appends nothing, so no condition guards it. It stands only on a fresh read of committed events.
         if (draft.sawEarlierMembers()) return false;
         if (freshHead == null) call.needsFreshRead = true;
-        else call.onNo(no.reason(), freshHead);
+        else ending.accept(freshHead);
         return false;
     }
 

@@ -26,7 +26,7 @@ public final class PendingDecision<R> extends Task {
 
     final Decision<R> decision;
 
-    /** Its next read must be fresh: it has a "no" to confirm, or lost to events that it has not seen. */
+    /** Its next read must be fresh: it has a "no" or an exception to confirm, or lost to events that it has not seen. */
     boolean needsFreshRead;
 
     /** It travels outside any group, because a group that it was in was invalid. */

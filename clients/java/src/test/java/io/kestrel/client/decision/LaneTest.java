@@ -1,0 +1,67 @@
+package io.kestrel.client.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Matches;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a failure of the lane itself does to the decisions in it. */
+class LaneTest implements Store {
+    private final Decider decider = new Decider(this, Runnable::run);
+    private final CompletableFuture<List<AppendResult>> answers = new CompletableFuture<>();
+
+    @Test
+    void itAnswersEveryDecisionByWhatWasSentAndLeavesTheFactToOthers() {
+        PendingDecision<String> sent = start();
+        PendingDecision<String> waiting = start();
+
+        answers.complete(List.of());
+
+        assertThat(answerOf(sent)).isInstanceOf(AppendResult.Unknown.class);
+        assertThat(answerOf(waiting)).isInstanceOf(AppendResult.Refused.class);
+        assertThat(decider.writers).isEmpty();
+    }
+
+    private PendingDecision<String> start() {
+        Decision<String> invoice = Decision.given(Fact.count(Query.ofTypes("Invoice")))
+                .then(facts -> Verdict.append(Event.of("Invoice")));
+        var call = new PendingDecision<>(decider, invoice, Long.MAX_VALUE);
+        call.start();
+        return call;
+    }
+
+    private static AppendResult answerOf(PendingDecision<String> call) {
+        assertThat(call.outcome).isDone();
+        return ((Outcome.Failed<String>) call.outcome.join()).answer();
+    }
+
+    @Override
+    public CompletableFuture<List<AppendResult>> append(Group group, long deadlineNanos) {
+        return answers;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {
+        return CompletableFuture.completedFuture(new ReadResult(Position.START, List.of(Matches.counted(0))));
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> abandon(String key, long deadlineNanos) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<KeyLookup> lookUp(String key, long deadlineNanos) {
+        throw new UnsupportedOperationException();
+    }
+}
