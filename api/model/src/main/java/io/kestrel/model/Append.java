@@ -43,20 +43,23 @@ public record Append(
         return events.isEmpty();
     }
 
+    /** Adds to the clauses that it has already. To try again from a later position, make a new append. */
     public Append onlyIf(Clause... clauses) {
         return onlyIf(Condition.of(clauses));
     }
 
-    public Append onlyIf(Condition newCondition) {
-        return new Append(events, newCondition, limits, key, wantsMissed, neverSent);
+    public Append onlyIf(Condition more) {
+        Condition both = condition.clauses().isEmpty() ? more : new Condition(Lists.concat(condition.clauses(), more.clauses()));
+        return new Append(events, both, limits, key, wantsMissed, neverSent);
     }
 
-    public Append within(Limit... newLimits) {
-        return within(List.of(newLimits));
+    /** Adds to the limits that it has already. */
+    public Append within(Limit... more) {
+        return within(List.of(more));
     }
 
-    public Append within(List<Limit> newLimits) {
-        return new Append(events, condition, newLimits, key, wantsMissed, neverSent);
+    public Append within(List<Limit> more) {
+        return new Append(events, condition, Lists.concat(limits, more), key, wantsMissed, neverSent);
     }
 
     public Append withKey(String newKey) {

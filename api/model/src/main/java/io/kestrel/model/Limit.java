@@ -25,9 +25,9 @@ public record Limit(Query taken, Query returned, long atMost) {
         return new Limit(taken, NOTHING, atMost);
     }
 
-    /** The same limit, with each event that matches {@code newReturned} giving one unit back. */
-    public Limit less(Query newReturned) {
-        return new Limit(taken, newReturned, atMost);
+    /** The same limit, with each event that matches {@code more} giving one unit back, beside any that did already. */
+    public Limit less(Query more) {
+        return new Limit(taken, new Query(Lists.concat(returned.items(), more.items())), atMost);
     }
 
     public boolean takes(Event event) {

@@ -26,9 +26,9 @@ public record Rule(String name, String tag, boolean isPrefix, List<String> taken
         return new Rule(name, tagPrefix, true, List.of(taken), List.of(), atMost);
     }
 
-    /** The same rule, with each event of these types giving one unit back. */
-    public Rule less(String... newReturned) {
-        return new Rule(name, tag, isPrefix, taken, List.of(newReturned), atMost);
+    /** The same rule, with each event of these types giving one unit back, beside any that did already. */
+    public Rule less(String... more) {
+        return new Rule(name, tag, isPrefix, taken, Lists.concat(returned, List.of(more)), atMost);
     }
 
     public boolean covers(String eventTag) {

@@ -32,7 +32,7 @@ class FindingsTest {
     void theIndexIsAskedOnlyAboutWhatIsNew() {
         log.add(buy("seat:1"));
         Clause fewSold = new Clause(Query.ofTypes("Sold"), Position.START, 5);
-        Findings findings = new Findings(Group.of(buy("seat:9").onlyIf(unsold("seat:9"), fewSold)));
+        Findings findings = new Findings(Group.of(buy("seat:9").onlyIf(fewSold)));
 
         findings.advance(index).advance(index);
         assertThat(index.questions()).containsExactly("key", "newest after 0", "count after 0");
@@ -75,7 +75,7 @@ class FindingsTest {
     void aRepeatIsAnsweredThoughItsClauseStartsBeyondTheIndex() {
         Append sale = buy("seat:1");
         log.add(sale);
-        Append resent = sale.onlyIf(Clause.noneAfter(Query.ALL, Position.of(7)));
+        Append resent = Append.of(sale.events()).withKey(sale.key()).onlyIf(Clause.noneAfter(Query.ALL, Position.of(7)));
 
         assertThat(Sequencer.turnAway(find(Group.of(resent)))).containsExactly(FIRST_AGAIN);
     }
