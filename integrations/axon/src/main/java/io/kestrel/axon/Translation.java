@@ -35,6 +35,7 @@ final class Translation {
     private static final String ID = RESERVED + "id";
     private static final String VERSION = RESERVED + "version";
     private static final String TIME = RESERVED + "time";
+    private static final QualifiedName UNNAMED_TYPE = new QualifiedName(UUID.randomUUID().toString());
 
     private final EventConverter converter;
     private final KestrelClient client;
@@ -105,9 +106,12 @@ final class Translation {
         }
     }
 
-    /** No criteria, like no items, match everything. */
+    /**
+     * Axon leaves an alternative that matches everything out of {@code flatten}. Only such a one can match an event that has
+     * no tags, and a type that nobody names.
+     */
     static Query query(EventCriteria criteria) {
-        if (!criteria.hasCriteria()) return Query.ALL;
+        if (!criteria.hasCriteria() || criteria.matches(UNNAMED_TYPE, Set.of())) return Query.ALL;
         return new Query(criteria.flatten().stream()
                 .map(criterion -> new Query.Item(
                         criterion.types().stream().map(QualifiedName::name).toList(), tags(criterion.tags())))

@@ -230,6 +230,22 @@ class EngineTest {
                 .containsExactly("n1", "n2", "n3");
     }
 
+    @Test
+    void anAlternativeThatMatchesEverythingIsNotDropped() {
+        for (EventCriteria everything : List.of(
+                EventCriteria.either(ofSeat, EventCriteria.havingAnyTag()),
+                EventCriteria.either(ofSeat, EventCriteria.havingTags(Set.<Tag>of())),
+                EventCriteria.either(EventCriteria.havingTags("fan", "ada"), ofSeat.or().havingAnyTag()))) {
+            ConsistencyMarker marker = append(AppendCondition.none(), List.of(event("Held", seat)));
+            append(AppendCondition.none(), List.of(event("Cancelled", new Tag("show", seat.value()))));
+
+            assertThat(Translation.query(everything).matchesEverything()).isTrue();
+            assertThatThrownBy(() -> append(
+                            AppendCondition.withCriteria(everything).withMarker(marker), List.of(event("Sold", seat))))
+                    .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+        }
+    }
+
     private List<String> typesOf(EventCriteria criteria) {
         List<MessageStream.Entry<EventMessage>> entries =
                 all(FluxUtils.of(engine.source(SourcingCondition.conditionFor(criteria), null)));
