@@ -24,6 +24,19 @@ Node = tuple[str, threading.Semaphore]
 def test_a_lone_tag_is_not_split_into_letters() -> None:
     assert k.Event("SeatSold", "seat:A1").tags == ("seat:A1",)
     assert k.Query.of("SeatSold", "seat:A1") == k.Query.of(["SeatSold"], ["seat:A1"])
+    assert k.Query([k.QueryItem("SeatSold", "seat:A1")]) == k.Query.of(["SeatSold"], ["seat:A1"])
+
+
+def test_a_query_made_from_iterators_is_the_same_at_each_use() -> None:
+    query = k.Query(iter([k.QueryItem(iter(["SeatSold"]), iter(["seat:A1"]))]))
+    assert query == k.Query.of("SeatSold", "seat:A1")
+
+
+def test_what_only_looks_like_a_query_is_refused() -> None:
+    with pytest.raises(TypeError, match="mapping"):
+        k.QueryItem((), {"seat": "A1"})
+    with pytest.raises(TypeError, match="QueryItems"):
+        k.Query("SeatSold")  # type: ignore[arg-type]
 
 
 def test_everything_or_something_is_everything() -> None:

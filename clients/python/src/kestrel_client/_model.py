@@ -56,24 +56,33 @@ class StoredEvent:
     event: Event
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, init=False)
 class QueryItem:
     """Matches an event of any of these types, if some are listed, that carries all of these tags."""
 
     types: tuple[str, ...]
     tags: tuple[str, ...]
 
+    def __init__(self, types: str | Iterable[str], tags: str | Iterable[str]) -> None:
+        vars(self).update(types=_names(types), tags=_names(tags))
 
-@dataclass(frozen=True)
+
+@dataclass(frozen=True, init=False)
 class Query:
     """Matches an event if any item does. `Query()` matches everything, and `a | b` what either matches."""
 
-    items: tuple[QueryItem, ...] = ()
+    items: tuple[QueryItem, ...]
+
+    def __init__(self, items: Iterable[QueryItem] = ()) -> None:
+        # An iterator would be empty at the query's second use, which would make it another query.
+        vars(self).update(items=tuple(items))
+        if isinstance(items, str) or not all(isinstance(item, QueryItem) for item in self.items):
+            raise TypeError("a Query holds QueryItems; to give types and tags, use Query.of")
 
     @staticmethod
     def of(types: str | Iterable[str] = (), tags: str | Iterable[str] = ()) -> Query:
         """Matches an event of any of these types, if some are listed, that carries all of these tags."""
-        return Query((QueryItem(_names(types), _names(tags)),))
+        return Query((QueryItem(types, tags),))
 
     def __or__(self, other: Query) -> Query:
         return Query(self.items + other.items) if self.items and other.items else Query()
