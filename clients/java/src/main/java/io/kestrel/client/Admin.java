@@ -146,7 +146,7 @@ public final class Admin {
     }
 
     private void vouch(boolean acceptLoss) {
-        Loop.await(onLoop(nodes -> Unary.call(
+        Loop.await(() -> onLoop(nodes -> Unary.call(
                 route,
                 nodes.get(0),
                 AdminGrpc.getVouchMethod(),
@@ -157,7 +157,7 @@ public final class Admin {
     /** Has the node at the client's first address read and check all of its data. Allow time for that. */
     public Verification verify() {
         var request = AdminWire.VerifyRequest.getDefaultInstance();
-        AdminWire.Verification found = Loop.await(
+        AdminWire.Verification found = Loop.await(() -> 
                 onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getVerifyMethod(), request, timeout)));
         return StatusWire.fromWire(found);
     }
@@ -169,7 +169,7 @@ public final class Admin {
                 .setAfter(ByteString.copyFrom(head))
                 .setFresh(fresh)
                 .build();
-        AdminWire.BatchPage page = Loop.await(
+        AdminWire.BatchPage page = Loop.await(() -> 
                 onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
         return new BatchPage(
                 page.getBatchesList().stream().map(ByteString::toByteArray).toList(), page.getHeadHash());
@@ -193,7 +193,7 @@ public final class Admin {
     }
 
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {
-        return Loop.await(onLoop(nodes ->
+        return Loop.await(() -> onLoop(nodes ->
                 firstToAnswer(nodes).thenCompose(first -> Unary.call(route, first.node(), method, request, timeout))));
     }
 
@@ -203,7 +203,7 @@ public final class Admin {
         while (true) {
             Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
             try {
-                return Loop.await(onLoop(nodes -> {
+                return Loop.await(() -> onLoop(nodes -> {
                     Node node = route.nodeForAppends();
                     if (node == null) throw Failures.unavailable("no node can be reached");
                     boolean hasAlternatives = nodes.size() > 1 && left.compareTo(timeout.dividedBy(2)) > 0;

@@ -70,6 +70,7 @@ final class Feed<T> {
     private final Queue<CompletableFuture<T>> takers = new ArrayDeque<>();
     private @Nullable Leg leg;
     private @Nullable RuntimeException failure;
+    private volatile boolean closed;
     private boolean finished;
     private int failuresInARow;
     private long failingSinceNanos;
@@ -105,7 +106,14 @@ final class Feed<T> {
             takers.add(taker);
             hand();
         });
-        if (!accepted) fail(taker, new CancellationException(Route.CLOSED));
+        if (accepted) return;
+        closed = true;
+        fail(taker, new CancellationException(Route.CLOSED));
+    }
+
+    /** Whether its takers fail only because it was closed, by itself or with its client. */
+    boolean isClosed() {
+        return closed;
     }
 
     @Nullable
@@ -250,6 +258,7 @@ final class Feed<T> {
     }
 
     private void end(@Nullable RuntimeException why) {
+        if (why instanceof CancellationException) closed = true;
         if (!finished || why instanceof CancellationException) failure = why;
         finished = true;
         dropLeg();

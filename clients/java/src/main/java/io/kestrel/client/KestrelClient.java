@@ -58,7 +58,7 @@ public final class KestrelClient implements AutoCloseable {
 
     /** One answer for each member. */
     public List<AppendResult> append(Group group) {
-        return Loop.await(async.append(group));
+        return Loop.await(() -> async.append(group));
     }
 
     /**
@@ -66,17 +66,17 @@ public final class KestrelClient implements AutoCloseable {
      * ever will. Committed means that it is too late.
      */
     public AppendResult abandon(String key) {
-        return Loop.await(async.abandon(key));
+        return Loop.await(() -> async.abandon(key));
     }
 
     /** Reads what the decision needs, runs its logic, and appends on the condition that nothing relevant has changed. */
     public <R> Outcome<R> decide(Decision<R> decision) {
-        return Loop.await(async.decide(decision));
+        return Loop.await(() -> async.decide(decision));
     }
 
     /** Returns each selection whole, up to its own limit. For more events than fit in memory, {@link #scan} them. */
     public ReadResult read(Read read) {
-        return Loop.await(async.read(read));
+        return Loop.await(() -> async.read(read));
     }
 
     public Scan scan(Selection selection, Consistency consistency) {
@@ -85,16 +85,16 @@ public final class KestrelClient implements AutoCloseable {
 
     /** A fresh count. */
     public long count(Query query) {
-        return Loop.await(async.count(query));
+        return Loop.await(() -> async.count(query));
     }
 
     /** Whether, and where, an append with this key has committed, or why the key is closed. */
     public KeyLookup lookUp(String key) {
-        return Loop.await(async.lookUp(key));
+        return Loop.await(() -> async.lookUp(key));
     }
 
     public KeyLookup lookUp(String key, Consistency consistency) {
-        return Loop.await(async.lookUp(key, consistency));
+        return Loop.await(() -> async.lookUp(key, consistency));
     }
 
     /** Follows the log until it is closed, moving to another node whenever its own fails. */
@@ -104,7 +104,7 @@ public final class KestrelClient implements AutoCloseable {
 
     /** The status of the first node to answer, trying the addresses in the order given. */
     public NodeStatus status() {
-        return Loop.await(async.status());
+        return Loop.await(async::status);
     }
 
     public Admin admin() {

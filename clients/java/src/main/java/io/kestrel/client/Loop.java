@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.function.Supplier;
 import io.kestrel.protocol.direct.RequestsMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -46,13 +47,18 @@ final class Loop implements Executor {
         return millis / TICK_MILLIS;
     }
 
-    /** Waits for an answer on behalf of a blocking call, and throws what the call failed with. */
-    static <T> T await(CompletableFuture<T> answer) {
-        if (!answer.isDone() && IS_LOOP.isSet())
+    /** A blocking call asks this before it does anything, so that one which throws here has had no effect. */
+    static void requireMayBlock() {
+        if (IS_LOOP.isSet())
             throw new IllegalStateException(
                     "a blocking call would stall the client's own thread; use async() in callbacks");
+    }
+
+    /** Makes a call on behalf of a blocking one, waits for its answer, and throws what it failed with. */
+    static <T> T await(Supplier<CompletableFuture<T>> call) {
+        requireMayBlock();
         try {
-            return answer.join();
+            return call.get().join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof RuntimeException cause) throw cause;
             if (e.getCause() instanceof Error cause) throw cause;

@@ -33,13 +33,14 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
 
     /** Waits for the first page, which fixes the head. */
     Scan(Route route, Selection selection, Consistency consistency, Duration timeout) {
+        Loop.requireMayBlock();
         Limits.validate(selection.query());
         if (selection.mode() == Selection.Mode.COUNT)
             throw new IllegalArgumentException("a count is read, not scanned");
         Source source = new Source(route, selection, route.notGoingBack(consistency));
         feed = new Feed<>(
                 route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);
-        page = Loop.await(feed.take()).orElseThrow();
+        page = Loop.await(feed::take).orElseThrow();
         head = Objects.requireNonNull(source.head);
     }
 
@@ -58,7 +59,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
             @Override
             public boolean hasNext() {
                 while (index == page.events().size()) {
-                    Optional<Matches> next = Loop.await(feed.take());
+                    Optional<Matches> next = Loop.await(feed::take);
                     if (next.isEmpty()) return false;
                     page = next.get();
                     index = 0;

@@ -62,7 +62,7 @@ public final class Subscription implements AutoCloseable {
 
     /** Blocks for the next delivery, which may hold no events and only report progress. */
     public Delivery next() {
-        return Loop.await(nextAsync());
+        return Loop.await(this::nextAsync);
     }
 
     /**
@@ -72,7 +72,7 @@ public final class Subscription implements AutoCloseable {
      */
     public Delivery next(Duration timeout) {
         try {
-            return Loop.await(nextAsync().orTimeout(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
+            return Loop.await(() -> nextAsync().orTimeout(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof TimeoutException)) throw e;
             throw Failures.unavailable("nothing was delivered within " + timeout.toMillis() + " ms"
@@ -117,8 +117,10 @@ public final class Subscription implements AutoCloseable {
                 pump(consumer, executor, done);
                 return;
             }
+            // The exception's type proves nothing: a consumer or a visitor can throw a CancellationException too.
+            boolean wasClosed = next.isCompletedExceptionally() && feed.isClosed();
             close();
-            if (failure.getCause() instanceof CancellationException) done.complete(null);
+            if (wasClosed) done.complete(null);
             else done.completeExceptionally(failure);
         });
         feed.take(next);

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CancellationException;
 import static io.kestrel.client.FakeCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -132,5 +134,32 @@ class SubscriptionTest {
                 .failsWithin(PATIENCE)
                 .withThrowableThat()
                 .withCauseInstanceOf(RejectedExecutionException.class);
+    }
+
+    @Test
+    void aConsumerThatThrowsACancellationHasFailedAndOnlyACloseIsClean() {
+        CompletableFuture<Void> failed = client.subscribe(Query.ALL, Position.START)
+                .forEach(delivery -> {
+                    throw new CancellationException("the mail was not sent");
+                });
+        Subscription sound = client.subscribe(Query.ALL, Position.START);
+        CompletableFuture<Void> closed = sound.forEach(delivery -> sound.close());
+
+        assertThat(failed).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("the mail was not sent");
+        assertThat(closed).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void aVisitorThatThrowsACancellationHasFailed() {
+        cluster.log.add(Event.of("E"));
+        var visitor = (EventVisitor) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {EventVisitor.class}, (proxy, method, arguments) -> {
+                    throw new CancellationException("the mail was not sent");
+                });
+
+        assertThat(client.async().follow(Query.ALL, Position.START, visitor))
+                .failsWithin(PATIENCE)
+                .withThrowableThat()
+                .withMessageContaining("the mail was not sent");
     }
 }
