@@ -18,8 +18,12 @@ def reply(command: Json, answer: Json) -> None:
         print(json.dumps({"id": command["id"], **answer}), flush=True)
 
 
+def names(listed: list[str]) -> str | list[str]:
+    return listed[0] if len(listed) == 1 else listed
+
+
 def query(json: Json) -> k.Query:
-    return k.Query(tuple(k.QueryItem(tuple(item["types"]), tuple(item["tags"])) for item in json["items"]))
+    return k.Query(k.QueryItem(names(item["types"]), names(item["tags"])) for item in json["items"])
 
 
 def limit(json: Json) -> k.Limit:
@@ -53,7 +57,9 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
         case "number":
             count = k.Fact.count(k.Query.of("Numbered", c["series"]))
 
-            def number(facts: k.Facts) -> k.Event:
+            def number(facts: k.Facts) -> Any:
+                if facts[count] < c.get("needs", 0):
+                    return None
                 return k.Event("Numbered", [c["series"], c["owner"]], str(facts[count] + 1))
 
             return client.decide([count], number, key=key, timeout=timeout)

@@ -42,10 +42,13 @@ function buy({ seat, fan, key, timeoutMillis: timeout }: Json): Promise<Outcome<
   return kestrel.decide(facts, ({ sold }) => (sold ? { reject: "taken" } : sale), { key, timeout });
 }
 
-function number({ series, owner, key, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
+function number({ series, owner, needs = 0, key, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
   return kestrel.decide(
     { issued: Fact.count({ types: ["Numbered"], tags: [series] }) },
-    ({ issued }) => ({ append: { type: "Numbered", tags: [series, owner], data: String(issued + 1) } }),
+    ({ issued }) =>
+      issued < needs
+        ? (null as never)
+        : { append: { type: "Numbered", tags: [series, owner], data: String(issued + 1) } },
     { key, timeout },
   );
 }

@@ -49,7 +49,8 @@ public record Append(
     }
 
     public Append onlyIf(Condition more) {
-        Condition both = condition.clauses().isEmpty() ? more : new Condition(Lists.concat(condition.clauses(), more.clauses()));
+        Condition both =
+                condition.clauses().isEmpty() ? more : new Condition(Lists.concat(condition.clauses(), more.clauses()));
         return new Append(events, both, limits, key, wantsMissed, neverSent);
     }
 

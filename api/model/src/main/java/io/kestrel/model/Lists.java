@@ -1,7 +1,7 @@
 package io.kestrel.model;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What the model's records need of their lists. */
 final class Lists {
@@ -9,6 +9,8 @@ final class Lists {
 
     /** Most first lists are empty, and then nothing is copied. */
     static <T> List<T> concat(List<T> first, List<T> second) {
-        return first.isEmpty() ? second : Stream.concat(first.stream(), second.stream()).toList();
+        return first.isEmpty()
+                ? second
+                : Stream.concat(first.stream(), second.stream()).toList();
     }
 }

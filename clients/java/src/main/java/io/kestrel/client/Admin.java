@@ -157,8 +157,8 @@ public final class Admin {
     /** Has the node at the client's first address read and check all of its data. Allow time for that. */
     public Verification verify() {
         var request = AdminWire.VerifyRequest.getDefaultInstance();
-        AdminWire.Verification found = Loop.await(() -> 
-                onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getVerifyMethod(), request, timeout)));
+        AdminWire.Verification found = Loop.await(
+                () -> onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getVerifyMethod(), request, timeout)));
         return StatusWire.fromWire(found);
     }
 
@@ -169,8 +169,8 @@ public final class Admin {
                 .setAfter(ByteString.copyFrom(head))
                 .setFresh(fresh)
                 .build();
-        AdminWire.BatchPage page = Loop.await(() -> 
-                onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
+        AdminWire.BatchPage page = Loop.await(
+                () -> onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
         return new BatchPage(
                 page.getBatchesList().stream().map(ByteString::toByteArray).toList(), page.getHeadHash());
     }

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.function.Supplier;
 import io.kestrel.protocol.direct.RequestsMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -13,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -30,7 +30,8 @@ class BlockingCallsTest {
         assertThrowsOnTheLoop(() -> client.abandon("order-17"));
 
         // One connection carries them all, so this comes after any of those.
-        assertThat(client.append(Append.of(Event.of("Sold")).withKey("order-17"))).isInstanceOf(Committed.class);
+        assertThat(client.append(Append.of(Event.of("Sold")).withKey("order-17")))
+                .isInstanceOf(Committed.class);
         assertThat(cluster.log.events()).containsExactly(Event.of("Sold"));
     }
 

@@ -44,7 +44,9 @@ class DecideFaultsTest extends DecideFixture {
     @Test
     void oneWhoseReadIsInvalidFailsAlone() {
         var outcomes = behindAWriter(List.of(
-                invoiceFor("order:1", List.of()), invoiceFor("x".repeat(2_000), List.of()), invoiceFor("order:3", List.of())));
+                invoiceFor("order:1", List.of()),
+                invoiceFor("x".repeat(2_000), List.of()),
+                invoiceFor("order:3", List.of())));
 
         assertThat(((Failed<String>) outcomes.get(1).join()).answer()).isInstanceOf(AppendResult.Invalid.class);
         assertThat(List.of(outcomes.get(0).join(), outcomes.get(2).join())).allMatch(Accepted.class::isInstance);
@@ -58,7 +60,9 @@ class DecideFaultsTest extends DecideFixture {
                 .toList());
 
         assertThat(outcomes).map(CompletableFuture::join).allMatch(Accepted.class::isInstance);
-        assertThat(client.stats().appends()).as("the writer, and two groups of three").isEqualTo(3);
+        assertThat(client.stats().appends())
+                .as("the writer, and two groups of three")
+                .isEqualTo(3);
     }
 
     @Test
@@ -105,7 +109,7 @@ class DecideFaultsTest extends DecideFixture {
     private static Decision<String> saleAfter(String type) {
         Fact<Optional<Event>> opened = Fact.latest(Query.ofTypes(type));
         return Decision.given(opened)
-                .then(facts -> Verdict.append(
-                        Event.of("Sold", "after:" + facts.get(opened).orElseThrow().type())));
+                .then(facts -> Verdict.append(Event.of(
+                        "Sold", "after:" + facts.get(opened).orElseThrow().type())));
     }
 }

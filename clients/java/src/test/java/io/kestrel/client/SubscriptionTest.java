@@ -1,7 +1,5 @@
 package io.kestrel.client;
 
-import java.lang.reflect.Proxy;
-import java.util.concurrent.CancellationException;
 import static io.kestrel.client.FakeCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,8 +15,10 @@ import io.kestrel.model.Query;
 import io.kestrel.model.UnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.AfterEach;

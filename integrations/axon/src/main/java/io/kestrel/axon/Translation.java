@@ -35,7 +35,8 @@ final class Translation {
     private static final String ID = RESERVED + "id";
     private static final String VERSION = RESERVED + "version";
     private static final String TIME = RESERVED + "time";
-    private static final QualifiedName UNNAMED_TYPE = new QualifiedName(UUID.randomUUID().toString());
+    private static final QualifiedName UNNAMED_TYPE =
+            new QualifiedName(UUID.randomUUID().toString());
 
     private final EventConverter converter;
     private final KestrelClient client;

@@ -235,7 +235,8 @@ class EngineTest {
         for (EventCriteria everything : List.of(
                 EventCriteria.either(ofSeat, EventCriteria.havingAnyTag()),
                 EventCriteria.either(ofSeat, EventCriteria.havingTags(Set.<Tag>of())),
-                EventCriteria.either(EventCriteria.havingTags("fan", "ada"), ofSeat.or().havingAnyTag()))) {
+                EventCriteria.either(
+                        EventCriteria.havingTags("fan", "ada"), ofSeat.or().havingAnyTag()))) {
             ConsistencyMarker marker = append(AppendCondition.none(), List.of(event("Held", seat)));
             append(AppendCondition.none(), List.of(event("Cancelled", new Tag("show", seat.value()))));
 

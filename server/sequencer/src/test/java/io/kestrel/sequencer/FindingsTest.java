@@ -75,7 +75,8 @@ class FindingsTest {
     void aRepeatIsAnsweredThoughItsClauseStartsBeyondTheIndex() {
         Append sale = buy("seat:1");
         log.add(sale);
-        Append resent = Append.of(sale.events()).withKey(sale.key()).onlyIf(Clause.noneAfter(Query.ALL, Position.of(7)));
+        Append resent =
+                Append.of(sale.events()).withKey(sale.key()).onlyIf(Clause.noneAfter(Query.ALL, Position.of(7)));
 
         assertThat(Sequencer.turnAway(find(Group.of(resent)))).containsExactly(FIRST_AGAIN);
     }

@@ -107,7 +107,8 @@ final class GroupDraft implements Facts {
         for (Append member : members) {
             List<Clause> own = new ArrayList<>(member.condition().clauses());
             own.removeAll(shared);
-            trimmed.add(new Append(member.events(), new Condition(own), member.limits(), member.key(), member.wantsMissed(), false));
+            trimmed.add(new Append(
+                    member.events(), new Condition(own), member.limits(), member.key(), member.wantsMissed(), false));
         }
         return new Group(new Condition(List.copyOf(shared)), trimmed);
     }

@@ -1,17 +1,13 @@
 package io.kestrel.client.decision;
 
-import io.kestrel.model.AppendResult.Refused;
-import io.kestrel.model.Causes;
-import java.util.function.Consumer;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Missed;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.Causes;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -20,12 +16,16 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decisions that contend for one query, served in rounds, oldest first. A round reads once, decides for each in turn and
@@ -136,7 +136,8 @@ final class Lane {
             for (Fact<?> fact : call.decision.facts) {
                 List<Query.Item> ofFact = fact.selection().query().items();
                 items += Math.max(1, ofFact.size());
-                for (Query.Item item : ofFact) names += item.types().size() + item.tags().size();
+                for (Query.Item item : ofFact)
+                    names += item.types().size() + item.tags().size();
             }
             boolean fits = items <= MOST_QUERY_ITEMS && names <= MOST_QUERY_NAMES;
             if (!round.isEmpty() && (!fits || round.size() == roundSize || call.alone)) break;
@@ -147,14 +148,16 @@ final class Lane {
 
     private void read(List<PendingDecision<?>> round, List<Selection> selections, boolean fresh) {
         Read read = new Read(selections, fresh ? Consistency.FRESH : Consistency.ANY);
-        decider.store.read(read, lastDeadline(round)).whenComplete((result, failure) -> step(() -> {
-            if (failure != null) {
-                onFailedRead(round, Causes.unwrap(failure));
-                return;
-            }
-            readings = Readings.of(selections, result);
-            decideAndAppend(round, fresh ? result.head() : null);
-        }));
+        decider.store
+                .read(read, lastDeadline(round))
+                .whenComplete((result, failure) -> step(() -> {
+                    if (failure != null) {
+                        onFailedRead(round, Causes.unwrap(failure));
+                        return;
+                    }
+                    readings = Readings.of(selections, result);
+                    decideAndAppend(round, fresh ? result.head() : null);
+                }));
     }
 
     /** An invalid read does not say whose fact is at fault, so each then reads for itself. */
@@ -188,7 +191,9 @@ final class Lane {
             members.get(i).keyIsKnown = true;
             members.get(i).appending = true;
         }
-        decider.store.append(group, lastDeadline(members)).thenAccept(answers -> step(() -> settle(group, members, answers)));
+        decider.store
+                .append(group, lastDeadline(members))
+                .thenAccept(answers -> step(() -> settle(group, members, answers)));
     }
 
     /** Returns whether the call became a member of the group. */
@@ -205,7 +210,8 @@ final class Lane {
         } catch (RuntimeException | Error fromItsCode) {
             ending = head -> call.rethrow(fromItsCode);
         }
-        // A "no" or an exception appends nothing, so no condition guards it. It stands only on a fresh read of committed events.
+        // A "no" or an exception appends nothing, so no condition guards it. It stands only on a fresh read of
+        // committed events.
         if (draft.sawEarlierMembers()) return false;
         if (freshHead == null) call.needsFreshRead = true;
         else ending.accept(freshHead);

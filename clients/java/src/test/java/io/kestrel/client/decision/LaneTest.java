@@ -33,8 +33,8 @@ class LaneTest implements Store {
     }
 
     private PendingDecision<String> start() {
-        Decision<String> invoice = Decision.given(Fact.count(Query.ofTypes("Invoice")))
-                .then(facts -> Verdict.append(Event.of("Invoice")));
+        Decision<String> invoice =
+                Decision.given(Fact.count(Query.ofTypes("Invoice"))).then(facts -> Verdict.append(Event.of("Invoice")));
         var call = new PendingDecision<>(decider, invoice, Long.MAX_VALUE);
         call.start();
         return call;

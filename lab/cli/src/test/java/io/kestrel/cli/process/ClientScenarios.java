@@ -24,7 +24,10 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.StoredEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +85,47 @@ abstract class ClientScenarios extends ClientScenarioFixture {
                 .with("after", first)
                 .expect("events")
                 .hasEvents(cluster.log(ofFan).subList(1, 4));
+    }
+
+    @Scenario
+    void keepsEveryGuardThatItIsGiven() {
+        connect();
+        client.append(sold(seat)).expect("committed");
+        client.append(sold(seat))
+                .onlyIf(Clause.noneEver(Query.typeAndTags("SeatSold", seat)))
+                .onlyIf(Clause.noneEver(Query.typeAndTags("FanForgotten", fan)))
+                .expect("conflict")
+                .has("clause", 0);
+        Event second = sold(tag("seat:2"));
+        client.append(second).within(perFan(1)).within(perFan(6)).expect("declined");
+
+        client.append(Event.of("SeatRefunded", fan)).expect("committed");
+        client.append(second)
+                .within(perFan(1).less(Query.typeAndTags("SeatReleased", fan)))
+                .expect("committed");
+    }
+
+    @Scenario
+    void aFaultyDecisionHarmsNoneBesideIt() {
+        connect();
+        String series = tag("series");
+        Map<String, CompletableFuture<Reply>> sound = new HashMap<>();
+        List<CompletableFuture<Reply>> faulty = new ArrayList<>();
+        for (int i = 0; i < 12; i++) {
+            String owner = tag("owner:" + i);
+            if (i % 4 == 2)
+                faulty.add(client.number(series, owner).with("needs", 1_000).start());
+            else sound.put(owner, client.number(series, owner).start());
+        }
+
+        faulty.forEach(reply -> reply.join().is("error"));
+        sound.forEach((owner, reply) -> {
+            long position = reply.join().is("accepted").number("first");
+            assertThat(cluster.log(Query.tagged(owner)))
+                    .extracting(stored -> stored.position().value())
+                    .containsExactly(position);
+        });
+        client.number(series, fan).expect("accepted");
     }
 
     @Scenario
@@ -258,6 +302,21 @@ abstract class ClientScenarios extends ClientScenarioFixture {
         }
         cluster.proxy.reachAll();
         client.read(ofFan).with("consistency", "any").expect("events").hasEvents(cluster.log(ofFan));
+    }
+
+    @Scenario
+    void doesNotFailADecisionOverAStaleRead() {
+        LocalNode follower = cluster.nodes.followers().getFirst();
+        cluster.isolate(follower);
+        String series = tag("series");
+        committed(cluster.append(Append.of(Event.of("Numbered", series))));
+        cluster.proxy.reachOnly(follower.id());
+        connectTo(follower);
+
+        client.number(series, fan).with("needs", 1).timeout(BRIEFLY).expect("refused");
+        cluster.proxy.reachAll();
+        cluster.heal();
+        client.number(series, fan).with("needs", 1).expect("accepted");
     }
 
     @Scenario

@@ -12,7 +12,6 @@ import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
-import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
@@ -70,7 +69,8 @@ final class JavaRunner implements Runner {
                         command,
                         number(
                                 command.get("series").asText(),
-                                command.get("owner").asText()));
+                                command.get("owner").asText(),
+                                command.path("needs").asLong()));
             case "subscribe" -> subscribe(command, replies);
             case "state" ->
                 answer("state")
@@ -92,9 +92,9 @@ final class JavaRunner implements Runner {
     }
 
     private JsonNode append(JsonNode command) {
-        Append append = Append.of(each(command.get("events"), JavaRunner::event))
-                .onlyIf(new Condition(each(command.get("condition"), JavaRunner::clause)))
-                .within(each(command.get("limits"), JavaRunner::limit));
+        Append append = Append.of(each(command.get("events"), JavaRunner::event));
+        for (JsonNode clause : command.get("condition")) append = append.onlyIf(clause(clause));
+        for (JsonNode limit : command.get("limits")) append = append.within(limit(limit));
         if (command.has("key")) append = append.withKey(command.get("key").asText());
         return json(timed(command).append(append), append.key());
     }
@@ -123,11 +123,13 @@ final class JavaRunner implements Runner {
                 .within(Limit.atMost(2, Query.typeAndTags("SeatSold", fan)), "limit");
     }
 
-    private static Decision<String> number(String series, String owner) {
+    @SuppressWarnings("NullAway")
+    private static Decision<String> number(String series, String owner, long needs) {
         Fact<Long> count = Fact.count(Query.typeAndTags("Numbered", series));
         return Decision.given(count)
-                .then(facts ->
-                        Verdict.append(Event.of("Numbered", series, owner).withData("" + (facts.get(count) + 1))));
+                .then(facts -> facts.get(count) < needs
+                        ? null
+                        : Verdict.append(Event.of("Numbered", series, owner).withData("" + (facts.get(count) + 1))));
     }
 
     private JsonNode decide(JsonNode command, Decision<String> decision) {
@@ -209,7 +211,9 @@ final class JavaRunner implements Runner {
 
     private static Limit limit(JsonNode json) {
         Limit limit = Limit.atMost(json.get("atMost").asLong(), query(json.get("taken")));
-        return json.has("returned") ? limit.less(query(json.get("returned"))) : limit;
+        if (!json.has("returned")) return limit;
+        for (Query.Item item : query(json.get("returned")).items()) limit = limit.less(Query.of(item));
+        return limit;
     }
 
     private static Position after(JsonNode json) {
