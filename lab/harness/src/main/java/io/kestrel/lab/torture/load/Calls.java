@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ final class Calls {
     private final HistoryWriter history;
     private final AtomicLong highestSeen = new AtomicLong();
     private final LongAdder commits = new LongAdder();
+    private final LongAccumulator newestCommitSentAt = new LongAccumulator(Math::max, Long.MIN_VALUE);
     /** Settled requests that are not recorded yet, since they may be sent again much later. */
     private final AtomicReferenceArray<@Nullable Exchange> remembered = new AtomicReferenceArray<>(REMEMBERED);
 
@@ -56,6 +58,11 @@ final class Calls {
 
     long commits() {
         return commits.sum();
+    }
+
+    /** @param time by the history's clock */
+    boolean hasCommittedOneSentAfter(long time) {
+        return newestCommitSentAt.get() > time;
     }
 
     boolean isGivingUp() {
@@ -93,11 +100,14 @@ final class Calls {
 
     /** One attempt, after which the caller must {@link #settle} and {@link #record} the exchange. */
     boolean attempt(Exchange exchange, Door door, Duration timeout) {
+        long sentAt = history.now();
         List<AppendResult> results = exchange.attempt(door, timeout, history);
         for (AppendResult result : results) {
             if (!(result instanceof AppendResult.Committed committed)) continue;
             saw(committed.last());
-            if (!committed.duplicate()) commits.increment();
+            if (committed.duplicate()) continue;
+            commits.increment();
+            newestCommitSentAt.accumulate(sentAt);
         }
         return results.getFirst() instanceof AppendResult.Committed;
     }

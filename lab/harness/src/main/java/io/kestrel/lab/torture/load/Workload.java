@@ -119,11 +119,15 @@ public final class Workload implements AutoCloseable {
         return calls.commits();
     }
 
-    /** Returns just after an acknowledgement, when one given too early would be lost, or after a second with none. */
+    /**
+     * Returns just after an append that is sent from now on has been acknowledged, when an answer given too early would be
+     * lost, or after ten seconds with none. The late answer to an earlier append would not do: it may be synced by now.
+     */
     public void awaitNextCommit() {
-        long before = commits();
-        long deadline = System.nanoTime() + Duration.ofSeconds(1).toNanos();
-        while (commits() == before && System.nanoTime() - deadline < 0) LockSupport.parkNanos(200_000);
+        long since = history.now();
+        long deadline = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        while (!calls.hasCommittedOneSentAfter(since) && System.nanoTime() - deadline < 0)
+            LockSupport.parkNanos(200_000);
     }
 
     /** How much of the load was really offered, once it has settled. */
