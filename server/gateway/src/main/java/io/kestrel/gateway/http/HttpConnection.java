@@ -72,7 +72,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) throws IOException {
-        headMeter.decoded();
+        headMeter.decoded(part);
         if (last != null) return;
         if (part instanceof HttpRequest head) arriving = receive(head);
         Upload upload = arriving;
@@ -80,7 +80,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (part.decoderResult().isFailure()) {
             upload.reject(InvalidRequestException.malformed(
                     "request",
-                    "is not valid HTTP/1.1, or its URL or headers are too long. gRPC is on the node's other port"));
+                    "is not valid HTTP/1.1, or its URL or headers are too long or too many. gRPC is on the node's other port"));
             last = upload;
         } else if (part instanceof HttpRequest head && HttpUtil.is100ContinueExpected(head)) {
             if (upload.isRejected()) last = upload;

@@ -9,6 +9,7 @@ import io.kestrel.gateway.call.Transport;
 import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.node.api.Administration;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -65,18 +66,20 @@ public final class HttpServer implements AutoCloseable {
             Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
         ServerTls tls = accessControl.tls();
         if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
+        Client client = admission.newClient();
+        var connection = new HttpConnection(channel, client, accessControl, admission, router);
+        HeadMeter meter = connection.headMeter();
         var limits = new HttpDecoderConfig()
+                .setHeadersFactory(meter.counting(DefaultHttpHeadersFactory.headersFactory()))
+                .setTrailersFactory(meter.counting(DefaultHttpHeadersFactory.trailersFactory()))
                 .setMaxInitialLineLength(LONGEST_URL_BYTES)
                 .setMaxHeaderSize(LONGEST_HEADERS_BYTES)
                 .setMaxChunkSize(64 << 10);
-        Client client = admission.newClient();
-        var connection = new HttpConnection(channel, client, accessControl, admission, router);
         channel.pipeline()
                 .addLast(
                         client,
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        connection.headMeter(),
-                        new HttpServerCodec(limits),
+                        meter, new HttpServerCodec(limits),
                         connection);
     }
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Upload {
     static final int LARGEST_BODY_BYTES = 32 << 20;
 
+    /** The codec's objects for a request, and the stack trace of a rejection. */
+    private static final int OVERHEAD_BYTES = 2 << 10;
+
     private final HttpRequest head;
     private final long headBytes;
     private final ValueCounter values = new ValueCounter();
@@ -101,8 +104,8 @@ final class Upload {
     private long cost() {
         int parameters = head.uri().indexOf('?');
         long inUrl = parameters < 0 ? 0 : (head.uri().length() - parameters) / 4;
-        return Charge.ofRequest(
-                headBytes + body.size(), head.headers().size() + inUrl + (body.size() == 0 ? 0 : values.count));
+        return OVERHEAD_BYTES + (long) HeadMeter.HEADER_BYTES * head.headers().size()
+        + Charge.ofRequest(headBytes + body.size(), inUrl + (body.size() == 0 ? 0 : values.count));
     }
 
     private void dropBody() {
@@ -121,7 +124,8 @@ final class Upload {
 
     void reject(RuntimeException reason) {
         rejection = reason;
-        dropBody();
+ estimator = null;
+ dropBody();
     }
 
     /** Throws the reason if the request was turned away. */

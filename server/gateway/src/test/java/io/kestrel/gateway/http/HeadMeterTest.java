@@ -11,8 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class HeadMeterTest {
     private static final int URL_BYTES = 200_000;
+ private static final int HELD_BYTES = HeadMeter.COPIES * URL_BYTES;
 
-    private final MemoryAccount account = new MemoryAccount(10 * URL_BYTES, 0);
+    private final MemoryAccount account = new MemoryAccount(10 * HELD_BYTES, 0);
     private final MemoryAccount.Group strangers = account.newGroup(false);
 
     @Test
@@ -22,7 +23,7 @@ class HeadMeterTest {
 
         long open = senders.stream().filter(EmbeddedChannel::isOpen).count();
         assertThat(open).isBetween(1L, 5L);
-        assertThat(account.usedBytes()).isEqualTo(open * URL_BYTES);
+        assertThat(account.usedBytes()).isEqualTo(open * HELD_BYTES);
 
         senders.forEach(EmbeddedChannel::close);
         assertThat(account.usedBytes()).isZero();
