@@ -2,11 +2,13 @@ package io.kestrel.consensus.peer;
 
 import static io.kestrel.model.Invariants.check;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -40,9 +42,11 @@ public final class PeerNetwork implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
     private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
-    private static final int MAX_INCOMING = 4096;
+    private static final long ACCEPT_RETRY_NANOS = 1_000_000;
+    /** Clients may have two thirds of the files, and the log and the index must still be able to open theirs. */
+    private static final int MAX_INCOMING = Math.clamp(mostOpenFiles() / 6, 64, 4096);
     /** Each costs a thread until it has introduced itself, or the silence limit ends it. */
-    private static final int MAX_STRANGERS = 256;
+    private static final int MAX_STRANGERS = Math.min(256, MAX_INCOMING / 2);
 
     /** Each has megabytes of answers waiting to be sent, and read replicas may start by the hundred. The rest try later. */
     static final int MAX_COPYING_REPLICAS = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 1, 32);
@@ -77,8 +81,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final Map<Integer, InboundConnection.Service> services = new ConcurrentHashMap<>();
     private final Map<Route, OutboundConnection> outgoing = new ConcurrentHashMap<>();
     private final Set<InboundConnection> incoming = ConcurrentHashMap.newKeySet();
-    private final PreAuthConnections<InboundConnection> strangers =
-            new PreAuthConnections<>(MAX_STRANGERS, stranger -> stranger.link.close());
+    private final StrangerLimit strangers = new StrangerLimit(MAX_STRANGERS);
     private final Set<InboundConnection> copyingReplicas = new HashSet<>();
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
     private final LongAdder sentBytes = new LongAdder();
@@ -120,6 +123,13 @@ public final class PeerNetwork implements AutoCloseable {
             listener.close();
             throw e;
         }
+    }
+
+    /** How many files and sockets this process may have open. */
+    public static long mostOpenFiles() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
     }
 
     public Member self() {
@@ -294,6 +304,10 @@ public final class PeerNetwork implements AutoCloseable {
 
     private void accept() {
         while (!closed) {
+            if (strangers.isFull()) {
+                LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+                continue;
+            }
             try {
                 Socket socket = listener.accept();
                 if (incoming.size() >= MAX_INCOMING) {
@@ -302,7 +316,7 @@ public final class PeerNetwork implements AutoCloseable {
                 }
                 InboundConnection connection = new InboundConnection(socket, options, services, sentBytes);
                 incoming.add(connection);
-                strangers.enter(connection, socket.getInetAddress(), 1);
+                strangers.enter(connection, socket.getInetAddress());
                 thread("from-" + socket.getPort()).start(() -> serve(connection));
             } catch (IOException e) {
                 if (closed) return;

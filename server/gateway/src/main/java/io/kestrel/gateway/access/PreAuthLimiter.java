@@ -3,11 +3,14 @@ package io.kestrel.gateway.access;
 import io.kestrel.consensus.peer.PreAuthConnections;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where each new connection waits until it has sent a request with a good token. Until then it has little time and
  * shares little memory, and when that runs out these connections are closed, never authenticated ones.
+ *
+ * <p>Closing takes a turn of the connection's event loop, and accepting is far quicker. So each connection counts as an open
+ * file from its accept until it has really closed, and while too many are open the listeners leave newcomers in the kernel's queue.
  */
 @ChannelHandler.Sharable
 public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
@@ -26,19 +32,28 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
     private static final int MOST_BYTES = 1 << 20;
     private static final int LEAST_ROOM = 512;
 
+    private static final int MOST_CLOSING = 64;
+
     private final int mostConnections;
+    private final long mostPending;
     private final PreAuthConnections<PendingConnection> unauthenticated;
     private final AtomicInteger admitted = new AtomicInteger();
+
+    // Guarded by this.
+    private final Set<Channel> pausedListeners = new HashSet<>();
+    private int pending;
 
     public PreAuthLimiter(int mostConnections, long bytes) {
         this.mostConnections = mostConnections;
         long room = Math.min(Math.max(LEAST_ROOM, bytes / CONNECTION_BYTES), mostConnections);
+        // More than the room, since it is a newcomer beyond the room that puts the oldest out.
+        this.mostPending = room + Math.clamp(room / 8, 1, MOST_CLOSING);
         this.unauthenticated = new PreAuthConnections<>(room * CONNECTION_BYTES, PendingConnection::disconnect);
     }
 
     /** The connection has sent a request that passed. Call it on the connection's event loop. Later calls do nothing. */
     public void admit(Channel connection) {
-        if (connection.pipeline().get(PendingConnection.class) instanceof PendingConnection pending) pending.admit();
+        if (connection.pipeline().get(PendingConnection.class) instanceof PendingConnection stranger) stranger.admit();
     }
 
     /** On a listener's pipeline, what is read is a new connection. */
@@ -49,15 +64,33 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
             channel.unsafe().closeForcibly();
             return;
         }
-        channel.pipeline().addFirst(new PendingConnection(channel, remote));
+        onAccepted(context.channel());
+        var stranger = new PendingConnection(channel, remote);
+        channel.closeFuture().addListener(stranger.onClosed);
+        channel.pipeline().addFirst(stranger);
         context.fireChannelRead(channel);
+    }
+
+    private synchronized void onAccepted(Channel listener) {
+        if (++pending < mostPending) return;
+        pausedListeners.add(listener);
+        listener.config().setAutoRead(false);
+    }
+
+    private synchronized void onNoLongerPending() {
+        if (--pending >= mostPending) return;
+        for (Channel listener : pausedListeners) {
+            if (listener.isOpen()) listener.config().setAutoRead(true);
+        }
+        pausedListeners.clear();
     }
 
     /** First in its connection's pipeline until it is admitted, and used only on that connection's event loop. */
     private final class PendingConnection extends ChannelInboundHandlerAdapter {
         private final Channel channel;
         private final InetSocketAddress remote;
-        private @Nullable Future<?> deadline;
+        private final ChannelFutureListener onClosed = _ -> onNoLongerPending();
+ private @Nullable Future<?> deadline;
         private long sentBytes;
 
         PendingConnection(Channel channel, InetSocketAddress remote) {
@@ -91,8 +124,12 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
         }
 
         void admit() {
+            // What had arrived before it was closed may still be decoded.
+            if (!channel.isOpen()) return;
             channel.pipeline().remove(this);
             admitted.incrementAndGet();
+            channel.closeFuture().removeListener(onClosed);
+            onNoLongerPending();
             channel.closeFuture().addListener(_ -> admitted.decrementAndGet());
         }
 

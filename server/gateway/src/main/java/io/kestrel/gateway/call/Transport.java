@@ -1,6 +1,6 @@
 package io.kestrel.gateway.call;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.gateway.access.PreAuthLimiter;
 import io.kestrel.model.StartupException;
 import io.kestrel.protocol.loop.NappingIo;
@@ -25,7 +25,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Locale;
@@ -85,9 +84,7 @@ public final class Transport implements AutoCloseable {
 
     /** As many again may wait to authenticate, and the log and the index must still be able to open their files. */
     public static int mostConnections() {
-        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                ? unix.getMaxFileDescriptorCount()
-                : Integer.MAX_VALUE;
+        long files = PeerNetwork.mostOpenFiles();
         return Math.clamp(
                 Math.min(files / 3, Runtime.getRuntime().maxMemory() / PreAuthLimiter.CONNECTION_BYTES), 16, 100_000);
     }

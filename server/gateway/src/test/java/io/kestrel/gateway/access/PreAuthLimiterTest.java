@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,15 +54,34 @@ class PreAuthLimiterTest {
         assertThat(connect().isOpen()).isTrue();
     }
 
+    @Test
+    void noMoreAreAcceptedWhileBusyEventLoopsHaveYetToCloseTheExcess() throws Exception {
+        List<EmbeddedChannel> flood = new ArrayList<>();
+        while (listener.config().isAutoRead() && flood.size() < 100) flood.add(accept(false));
+        assertThat(flood).hasSize(ROOM + 1);
+
+        for (EmbeddedChannel channel : flood) {
+channel.register();
+channel.freezeTime();
+}
+        assertThat(flood).map(EmbeddedChannel::isOpen).containsExactly(false, true, true, true, true);
+        assertThat(listener.config().isAutoRead()).isTrue();
+    }
+
     private EmbeddedChannel connect() {
+        return accept(true);
+    }
+
+    /** @param registered whether its event loop takes it up at once */
+    private EmbeddedChannel accept(boolean registered) {
         var remote = new InetSocketAddress("192.0.2.1", ++lastPort);
-        var channel = new EmbeddedChannel() {
+        var channel = new EmbeddedChannel(registered, false) {
             @Override
             public SocketAddress remoteAddress() {
                 return remote;
             }
         };
-        channel.freezeTime();
+        if (registered) channel.freezeTime();
         listener.writeInbound(channel);
         return channel;
     }
