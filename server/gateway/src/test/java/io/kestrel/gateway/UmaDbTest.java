@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -13,12 +14,14 @@ import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
+import io.kestrel.node.api.Caller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,23 @@ class UmaDbTest extends GatewayTest {
         assertCopies(2, unless(other, 0).addEvents(sold()));
         assertThat(failure(unless(SEAT, 1).addEvents(sold().setUuid(nil).setData(ByteString.copyFromUtf8("a rival")))))
                 .hasMessageStartingWith("FAILED_PRECONDITION");
+    }
+
+    @Test
+    void anAppendWhoseConnectionBrokeIsUnavailableYetCommitsAndItsResendIsStoredOnce() {
+        Uma.AppendRequest.Builder sale = Uma.AppendRequest.newBuilder().addEvents(sold().setEventType("Held"));
+        ManagedChannel doomed = connect();
+        Caller before = store.lastCaller;
+        var first = DCBGrpc.newFutureStub(doomed).append(sale.build());
+        await("the append to reach the store", () -> !store.lastCaller.equals(before));
+        doomed.shutdownNow();
+        assertThat(Status.fromThrowable(assertThrows(ExecutionException.class, first::get)).getCode())
+                .isEqualTo(Status.Code.UNAVAILABLE);
+
+        store.release.complete(null);
+        await("it to commit", () -> store.events().size() == 1);
+        assertThat(append(sale)).isEqualTo(1);
+        assertThat(store.events()).hasSize(1);
     }
 
     @Test
