@@ -72,7 +72,8 @@ class UmaDbTest extends GatewayTest {
         var first = DCBGrpc.newFutureStub(doomed).append(sale.build());
         await("the append to reach the store", () -> !store.lastCaller.equals(before));
         doomed.shutdownNow();
-        assertThat(Status.fromThrowable(assertThrows(ExecutionException.class, first::get)).getCode())
+        assertThat(Status.fromThrowable(assertThrows(ExecutionException.class, first::get))
+                        .getCode())
                 .isEqualTo(Status.Code.UNAVAILABLE);
 
         store.release.complete(null);

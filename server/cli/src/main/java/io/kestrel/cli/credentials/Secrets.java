@@ -28,7 +28,11 @@ public record Secrets(Path dir) {
             if (!Files.exists(secrets.tokens().path())) {
                 for (Grant grant : Grant.values()) {
                     PrivateFiles.write(
-                            secrets.secretFile(grant), secrets.tokens().add(grant.toString(), grant) + "\n");
+                            secrets.secretFile(grant),
+                            secrets.tokens()
+                                            .add(grant.toString(), grant)
+                                            .orElseThrow(() -> new IOException("another command is making them too"))
+                                    + "\n");
                 }
             }
             Authority.create(dir);

@@ -4,55 +4,68 @@ import io.kestrel.cli.common.ClusterException;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Token;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Edits the file that nodes are given with {@code --tokens}. Comments and other lines stay as they are. */
+/**
+ * Edits the file that nodes are given with {@code --tokens}. Comments and other lines stay as they are. Edits take turns,
+ * also across processes, or one could put back a token that another has just revoked.
+ */
 public record TokensFile(Path path) {
+    /** A lock on a file keeps out only other processes. */
+    private static final Object THIS_PROCESS = new Object();
+
     public List<Token> list() {
-        return lines().stream().flatMap(line -> Token.parse(line).stream()).toList();
-    }
-
-    public boolean has(String name) {
-        return list().stream().anyMatch(token -> token.name().equals(name));
-    }
-
-    /** Returns the secret, which is stored nowhere. */
-    public String add(String name, Grant grant) {
-        String secret = Token.newSecret();
-        List<String> lines = new ArrayList<>(Files.exists(path) ? lines() : List.of());
-        lines.add(Token.of(name, grant, secret).toLine());
-        write(lines);
-        return secret;
-    }
-
-    public void revoke(String name) {
-        write(lines().stream()
-                .filter(line -> Token.parse(line)
-                        .filter(token -> token.name().equals(name))
-                        .isEmpty())
-                .toList());
-    }
-
-    private List<String> lines() {
         try {
-            return Files.readAllLines(path);
+            return Files.readAllLines(path).stream()
+                    .flatMap(line -> Token.parse(line).stream())
+                    .toList();
         } catch (IOException e) {
             throw new ClusterException("Cannot read the tokens in " + path + ": " + e, e);
         }
     }
 
-    private void write(List<String> lines) {
-        try {
-            // A node may be watching the file through another link.
-            PrivateFiles.write(
-                    Files.exists(path) ? path.toRealPath() : path,
-                    lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
-        } catch (IOException e) {
-            throw new ClusterException("Cannot write the tokens in " + path + ": " + e, e);
+    /** Returns the secret, which is stored nowhere, or nothing if the name is taken. */
+    public Optional<String> add(String name, Grant grant) {
+        String secret = Token.newSecret();
+        String added = Token.of(name, grant, secret).toLine();
+        boolean isNew = edit(lines -> lines.stream().noneMatch(line -> isOf(name, line)) && lines.add(added));
+        return isNew ? Optional.of(secret) : Optional.empty();
+    }
+
+    /** Returns whether there was such a token. */
+    public boolean revoke(String name) {
+        // A mistyped path is reported as such, and leaves no lock file behind.
+        list();
+        return edit(lines -> lines.removeIf(line -> isOf(name, line)));
+    }
+
+    private static boolean isOf(String name, String line) {
+        return Token.parse(line).filter(token -> token.name().equals(name)).isPresent();
+    }
+
+    /** @param change returns whether it has changed the lines */
+    private boolean edit(Predicate<List<String>> change) {
+        synchronized (THIS_PROCESS) {
+            try {
+                // A node may be watching the file through another link.
+                Path file = Files.exists(path) ? path.toRealPath() : path;
+                try (FileChannel _ = PrivateFiles.lock(file)) {
+                    List<String> lines = new ArrayList<>(Files.notExists(file) ? List.of() : Files.readAllLines(file));
+                    if (!change.test(lines)) return false;
+                    PrivateFiles.write(
+                            file, lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
+                    return true;
+                }
+            } catch (IOException e) {
+                throw new ClusterException("Cannot write the tokens in " + path + ": " + e, e);
+            }
         }
     }
 }

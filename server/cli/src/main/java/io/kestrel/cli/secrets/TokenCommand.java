@@ -3,11 +3,11 @@ package io.kestrel.cli.secrets;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.credentials.TokensFile;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Token;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,10 +45,16 @@ public final class TokenCommand {
         if (!name.matches(Token.NAME_PATTERN))
             throw CommandFailure.invalid(
                     "A token's name is up to 63 letters, digits, dots, dashes, underscores and @.");
-        if (Files.exists(place.path) && file.has(name))
-            throw CommandFailure.invalid("There is a token named " + name + " already. Choose another name.");
-        String secret = file.add(name, grant);
+        String secret = file.add(name, grant)
+                .orElseThrow(() ->
+                        CommandFailure.invalid("There is a token named " + name + " already. Choose another name."));
         output.result(() -> secret, () -> toJson(name, grant).put("secret", secret));
+        if (output.isClosed()) {
+            file.revoke(name);
+            throw new CommandFailure(
+                    ExitCode.FAILED,
+                    "The secret could not be printed, so the token was not kept. Check where the output goes, and add it again.");
+        }
         output.note("Copy " + place.path + " to every node before the token is used.");
     }
 
@@ -56,8 +62,7 @@ public final class TokenCommand {
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin Place place, @Mixin Output output) {
         var file = new TokensFile(place.path);
         // The name is not repeated, since someone may have given the secret instead.
-        if (!file.has(name)) throw CommandFailure.invalid("No token has that name. See 'kestrel token list'.");
-        file.revoke(name);
+        if (!file.revoke(name)) throw CommandFailure.invalid("No token has that name. See 'kestrel token list'.");
         output.result(
                 () -> "Revoked. Copy " + place.path + " to every node.",
                 () -> JsonNodeFactory.instance.objectNode().put("revoked", name));

@@ -60,7 +60,9 @@ public final class AuditLog {
         }
         log.accept("Admin call %s by %s%s"
                 .formatted(
-                        printable(permit.call()), who(permit), arguments.isBlank() ? "" : ": " + printable(arguments)));
+                        printable(permit.call()),
+                        who(permit),
+                        arguments.isBlank() ? "" : ": " + oneLine(AuditedArguments.shorten(arguments))));
     }
 
     void adminCallFailed(Permit permit, String reason) {
@@ -76,10 +78,13 @@ public final class AuditLog {
         return address instanceof InetSocketAddress internet ? internet.getHostString() : "an unknown address";
     }
 
-    /** The text is the caller's, so it must not be able to forge a line or steer a terminal. */
     private static String printable(String text) {
-        String cut = text.length() > LONGEST_QUOTE ? text.substring(0, LONGEST_QUOTE) + "..." : text;
-        return cut.replaceAll("[\\p{C}\\p{Z}]+", " ").strip();
+        return oneLine(text.length() > LONGEST_QUOTE ? text.substring(0, LONGEST_QUOTE) + "..." : text);
+    }
+
+    /** The text is the caller's, so it must not be able to forge a line or steer a terminal. */
+    private static String oneLine(String text) {
+        return text.replaceAll("[\\p{C}\\p{Z}]+", " ").strip();
     }
 
     private static final class RateLimit {

@@ -90,7 +90,7 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
         private final Channel channel;
         private final InetSocketAddress remote;
         private final ChannelFutureListener onClosed = _ -> onNoLongerPending();
- private @Nullable Future<?> deadline;
+        private @Nullable Future<?> deadline;
         private long sentBytes;
 
         PendingConnection(Channel channel, InetSocketAddress remote) {

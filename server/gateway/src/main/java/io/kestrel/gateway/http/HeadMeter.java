@@ -2,7 +2,6 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
-import io.kestrel.node.admission.MemoryAccount.Share;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -60,7 +59,8 @@ final class HeadMeter extends ChannelInboundHandlerAdapter {
     /** The codec has handed this on. */
     void decoded(HttpObject part) {
         decodedInRead = true;
-        if (part instanceof HttpContent content) bodyBytesInRead += content.content().readableBytes();
+        if (part instanceof HttpContent content)
+            bodyBytesInRead += content.content().readableBytes();
         if (part instanceof LastHttpContent) headers = 0;
     }
 

@@ -78,9 +78,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Upload upload = arriving;
         if (upload == null) return;
         if (part.decoderResult().isFailure()) {
-            upload.reject(InvalidRequestException.malformed(
-                    "request",
-                    "is not valid HTTP/1.1, or its URL or headers are too long or too many. gRPC is on the node's other port"));
+            upload.reject(
+                    InvalidRequestException.malformed(
+                            "request",
+                            "is not valid HTTP/1.1, or its URL or headers are too long or too many. gRPC is on the node's other port"));
             last = upload;
         } else if (part instanceof HttpRequest head && HttpUtil.is100ContinueExpected(head)) {
             if (upload.isRejected()) last = upload;

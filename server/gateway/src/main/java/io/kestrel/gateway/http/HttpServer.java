@@ -79,7 +79,8 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         client,
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        meter, new HttpServerCodec(limits),
+                        meter,
+                        new HttpServerCodec(limits),
                         connection);
     }
 

@@ -63,8 +63,8 @@ final class Request {
     }
 
     /** For the audit log. */
-    String startOfBody() {
-        return new String(body, 0, Math.min(body.length, 1024), StandardCharsets.UTF_8);
+    String bodyText() {
+        return new String(body, StandardCharsets.UTF_8);
     }
 
     private static String utf8(String name, String raw) {

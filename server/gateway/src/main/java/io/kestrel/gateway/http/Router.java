@@ -76,7 +76,7 @@ final class Router {
             if (request.hasBody() && !route.takesBody())
                 throw InvalidRequestException.malformed("body", "is not read by a " + route.method() + "; send none");
             call.requireHistory(FromWire.uuid(HISTORY, request.header(HISTORY)));
-            permit.audited(request::startOfBody, () -> route.handler().handle(request, call, response));
+            permit.audited(request::bodyText, () -> route.handler().handle(request, call, response));
         } catch (RuntimeException e) {
             HttpAnswers.sendFailure(response, e);
         }

@@ -104,8 +104,9 @@ final class Upload {
     private long cost() {
         int parameters = head.uri().indexOf('?');
         long inUrl = parameters < 0 ? 0 : (head.uri().length() - parameters) / 4;
-        return OVERHEAD_BYTES + (long) HeadMeter.HEADER_BYTES * head.headers().size()
-        + Charge.ofRequest(headBytes + body.size(), inUrl + (body.size() == 0 ? 0 : values.count));
+        return OVERHEAD_BYTES
+                + (long) HeadMeter.HEADER_BYTES * head.headers().size()
+                + Charge.ofRequest(headBytes + body.size(), inUrl + (body.size() == 0 ? 0 : values.count));
     }
 
     private void dropBody() {
@@ -124,8 +125,8 @@ final class Upload {
 
     void reject(RuntimeException reason) {
         rejection = reason;
- estimator = null;
- dropBody();
+        estimator = null;
+        dropBody();
     }
 
     /** Throws the reason if the request was turned away. */

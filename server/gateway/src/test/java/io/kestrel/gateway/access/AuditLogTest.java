@@ -30,4 +30,13 @@ class AuditLogTest {
 
         assertThat(lines.getFirst()).doesNotContain("\n", "\r", "\u001b").hasSizeLessThan(1000);
     }
+
+    @Test
+    void noPaddingHidesAnAdminsArguments() {
+        var permit = new Permit(TokenState.ANYONE, Grant.ADMIN, "POST /v1/admin/add-voter", null, audit);
+        for (String padding : List.of(" \n".repeat(1 << 20), "\"peer\":\"" + "\\\"".repeat(1 << 20) + "\",")) {
+            audit.adminCall(permit, "{" + padding + "\"id\":\"n3\"}");
+            assertThat(lines.getLast()).endsWith("\"id\":\"n3\"}").hasSizeLessThan(10_000);
+        }
+    }
 }

@@ -61,9 +61,9 @@ class PreAuthLimiterTest {
         assertThat(flood).hasSize(ROOM + 1);
 
         for (EmbeddedChannel channel : flood) {
-channel.register();
-channel.freezeTime();
-}
+            channel.register();
+            channel.freezeTime();
+        }
         assertThat(flood).map(EmbeddedChannel::isOpen).containsExactly(false, true, true, true, true);
         assertThat(listener.config().isAutoRead()).isTrue();
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class HeadMeterTest {
     private static final int URL_BYTES = 200_000;
- private static final int HELD_BYTES = HeadMeter.COPIES * URL_BYTES;
+    private static final int HELD_BYTES = HeadMeter.COPIES * URL_BYTES;
 
     private final MemoryAccount account = new MemoryAccount(10 * HELD_BYTES, 0);
     private final MemoryAccount.Group strangers = account.newGroup(false);
