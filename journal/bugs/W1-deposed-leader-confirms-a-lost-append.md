@@ -19,7 +19,7 @@ There is now one rule, in `Answers`, for this bug and [W2](W2-declined-by-a-stal
 own round's batch has committed. Otherwise, whatever it says, it is given only if what it rests on has committed as its
 epoch assigned it, a majority has then confirmed the leader, and the epoch has still not ended. A confirmation completes
 once all earlier commits have been applied here, and a batch that is not the epoch's own ends the epoch. So an epoch
-that outlasts a confirmation knew the whole log. `Verdict.restsOn` no longer trusts the index's head.
+that outlasts a confirmation knew the whole log. Its window and the index then share one history.
 
 These are all the final answers that have no batch of their own:
 

@@ -131,7 +131,7 @@ public final class Sequencer {
                 accepted++;
             }
         }
-        return new Verdict(List.of(answers), accepted, closesKey, restsOn);
+        return new Verdict(List.of(answers), accepted, closesKey, restsOn > findings.asOf() ? restsOn : 0);
     }
 
     private @Nullable BrokenClause brokenClause(Findings findings, int member) {

@@ -8,8 +8,8 @@ import java.util.List;
  *
  * @param accepted how many members, counted from the first, were given new positions
  * @param closesKey whether the member after those was Declined in a way that the log must record
- * @param restsOn the last position that the answers depend on, 0 for none, or {@link #EVERYTHING}. That the index has reached it
- *     proves nothing, since another leader's events may have taken the window's positions.
+ * @param restsOn the last position in the window that the answers depend on, 0 for none, or {@link #EVERYTHING}. This takes the
+ *     index and the window for one history, which the caller must prove: another leader may have filled the same positions.
  */
 public record Verdict(List<AppendResult> answers, int accepted, boolean closesKey, long restsOn) {
     /** All that has been sequenced so far, with what takes no position: closed keys and rule changes. */
