@@ -1,21 +1,22 @@
 # Bugs found by fault tests
 
-One line each: what went wrong, why, and the test that keeps it from coming back.
+One line each: what went wrong, why, and the test that keeps it from coming back. The bugs that were fixed after
+`a69ddc4f` have a file each, in [bugs/](bugs).
 
 - A client that knew only the first voter was stranded when that voter died just after two others had joined, because it asked for the members only every 10 s. Nodes now say on the stream when the members change. `MembershipTest.oneVoterGrowsToThreeAndThenOutlivesTheFirst`
 - A disk from an earlier cluster of the same name was rejected, but only after its log and index had been opened and written to. The other voters are now asked first. `StartupRefusalTest.theDiskOfAnEarlierClusterOfTheSameNameIsRejectedUntouched`
-- One flipped bit in a segment's offsets file made a read return an event that never committed: the offset landed on a valid event, with the same position, in a batch that had not chained. The sidecar now holds each event's checksum too. `LogRepairTest.noFlippedBitOfASidecarLeadsToTheEventOfABatchThatDidNotChain`
+- One flipped bit in a segment's offsets file made a read return an event that never committed: the offset landed on a valid event, with the same position, in a batch that had not chained. The sidecar now holds each event's checksum too. `LogRepairTest.noFlippedBitOfAOffsetIndexLeadsToTheEventOfABatchThatDidNotChain`
 - Recovery rewrote the log's last write in place, in case its sync had failed; a second power loss could then tear acknowledged entries. It now goes through a redo note. `LogSimulationTest`
 - A repair killed before its sync left a segment that looked whole from the page cache, and was damaged again after a power loss. Repairs use the same redo note. `LogSimulationTest`
 - A damaged header just before a torn write made the log impossible to open, because it would have ended on an entry of unknown term. It is cut further back, and reports the loss. `LogSimulationTest`
 - A segment that was being set aside when the process died could come back after a later power loss, because the move was never synced. Opening the log syncs it. `LogSimulationTest`
 - A record header with a good checksum and an absurd length made a read allocate 2 GB. Lengths are checked against the file. `DecoderFuzzTest`
 - When a Conflict's missed events were cut short, they had holes: each clause was limited by itself and the results merged, so a client that read on from the last one skipped events. The list now ends where the first clause was cut. `CommitPathTest.missedEventsThatAreCutShortHaveNoHoles`
-- After a power loss, hundreds of offsets files were reported as damaged and rebuilt, because they were never synced. The log's own thread now syncs them. `SickDiskTest.aPowerLossLeavesNoOldSidecarToRebuild`
+- After a power loss, hundreds of offsets files were reported as damaged and rebuilt, because they were never synced. The log's own thread now syncs them. `SickDiskTest.aPowerLossLeavesNoOldOffsetIndexToRebuild`
 - HTTP appends were answered up to 5 s past their deadline on a small node that had just rejoined, because they queued for a virtual thread behind long reads. They now stay on the event loop. `HttpOverloadTest.appendsAndStatusAreAnsweredWhileLongReadsHoldEveryCarrierThread`
 - A sync that failed on the log's own thread was only logged, and the node went on. It now stops the node. `SickDiskTest.aSyncThatFailsInTheBackgroundIsFatalToo`
 - Removing a living voter just after another had died was accepted, and stopped the cluster: the leader still counted the dead one from its last pulse. It now asks the remaining voters afresh. `MembershipTest.aDeadVoterIsReplaced` in `consensus`
-- A disk from a one-voter cluster of the same name, started while the real voters were away, elected itself and kept serving after they returned, because only unconfirmed nodes compared histories. All do now. `FoundingTest.aDiskFromAnotherClusterNodeOrHistoryIsRefused`
+- A disk from a one-voter cluster of the same name, started while the real voters were away, elected itself and kept serving after they returned, because only unconfirmed nodes compared histories. All do now. `BootstrapTest.aDiskFromAnotherClusterNodeOrHistoryIsRefused`
 - On two busy cores, a request from another history reached a handler just after an empty node had taken up its own: peers were vetted only on connecting, and closing their sockets raced with the reader. Each request is now vetted. `PeerNetworkTest.anotherClusterOrHistoryReachesNoHandler`
 - A leader that had been deposed without knowing it answered Conflict to a key that its successor had already acknowledged under another condition, and the checker looked for the key only up to the position that a Conflict names. A Conflict now waits for a majority to confirm the leader. Found in review. `CommitPathTest.aLeaderThatIsCutOffCallsNothingAConflictSinceItsSuccessorMayHaveAcknowledgedTheKey`
 - One small append whose clauses named two busy tags together held an event loop for a third of a second on a log of 400,000 events, since "needs only memory" was taken for "cheap"; and a count went on walking after its deadline. Walks now have a time limit: on an event loop 0.2 ms, after which the append moves to the fair pool, and there the caller's deadline. Found in review. `ExpensiveQueryTest`
@@ -42,7 +43,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - A node that returned under load opened its HTTP port with none of that code loaded, and every waiting client arrived at once. It now rehearses a request 300 times first. No test can hold it to a time; the rehearsal checks its own answers at each start.
 - With zeros from the start of a record to the end of a page of its manifest, RocksDB opened without a word, lacked the postings of the flushes in between, and wrote a sound manifest that hid this from the scrubber. The manifest is now checked before it is opened. `PowerLossTest.zerosInPlaceOfOneFlushInTheManifestAreNotSkipped`
 - A node whose HTTP loops had fallen behind served every request that still had a moment left, so the queue stood at the longest timeout and callers with short ones were seconds late. A standing queue is now shed. `HttpOverloadTest.aQueueThatStandsInTheSocketsIsShedAndWhatIsShedIsNotApplied`
-- A flush that failed at its very last read of the files, as it does when the process is out of file descriptors, added its postings to the stubs again when it was retried. Counts were then too high, which can mean a false conflict. That read now comes first. Found by review. `StubsTest.aFlushThatFailsAtItsLastReadIsCountedOnce`
+- A flush that failed at its very last read of the files, as it does when the process is out of file descriptors, added its postings to the stubs again when it was retried. Counts were then too high, which can mean a false conflict. That read now comes first. Found by review. `TailCacheTest.aFlushThatFailsAtItsLastReadIsCountedOnce`
 - A subscription reported no progress while it searched a long history for a costly query. After 10 s of that the client took the node for dead and began the same search on another, for ever. The search now stops to report how far it has come. Found by review. `ExpensiveQueryTest.aSubscriptionReportsItsProgressDuringALongSearch`
 - The client took a refusal in a stream's trailers as the answer to every open append even if the message before it had been cut short, so a Committed could have become Refused. No node does that, but a proxy could. Found by review. `FramingFuzzTest.aRefusalThatFollowsHalfAMessageExplainsNothing`
 - A stream whose trailers held a malformed explanation was never told that it had ended, and its calls waited for their timeouts. `FramingFuzzTest.wellFormedFramesInAnyOrderEndEveryCall`
@@ -51,10 +52,10 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - Each flush left a file of time-ordered keys that compaction hardly ever took, so a quiet node would have gathered a million small files a year. Found by listing an index of 100M events. Small flushes now write one file. `FileCountTest`
 - A node whose gRPC loops were busy accepted about five connections a second, and clients that heard nothing connected again faster than that, so many never reached the leader while the load lasted. `ExchangeTest.newConnectionsDoNotGetInOneByOneWhileTheLoopsAreBusy`
 - After a start or a freeze, HTTP connections waited seconds to be accepted, because the listener shared a loop with busy connections. It has a thread of its own. `HttpOverloadTest.connectionsAreAcceptedWhileAllLoopsButOneAreBusy`
-- With a long election timeout, a voter that missed a pulse while it was starting waited a twelfth of that timeout to be confirmed. Pulses now come at least every 50 ms, as they always did by default. `FailoverTest.aVoterThatMissedAPulseIsConfirmedWithoutWaitingForATimer`
-- One flipped bit in the kind of a record in RocksDB's manifest made it loop for ever while opening, so the node never became ready, and a restart did not help. No bad record reaches RocksDB now, unless it is blank and in the last page. Seed 352814435. `ManifestTest`
+- With a long election timeout, a voter that missed a pulse while it was starting waited a twelfth of that timeout to be confirmed. Pulses now come at least every 50 ms, as they always did by default. `FailoverTest.aVoterThatMissedAHeartbeatIsConfirmedWithoutWaitingForATimer`
+- One flipped bit in the kind of a record in RocksDB's manifest made it loop for ever while opening, so the node never became ready, and a restart did not help. No bad record reaches RocksDB now, unless it is blank and in the last page. Seed 352814435. `RocksManifestTest`
 - A node that had to make its index anew while its disk was full stopped with exit code 70, where it should have waited. Found by reading the indexer. `IndexOnAFullDiskTest`
-- A request larger than a small node's whole budget was let through alone, but counted in full, so every other connection was Refused until it had arrived. It is an overdraft now, outside what the others share. An append over the limits was also Refused there, not Invalid. `OversizedAppendTest`, `BudgetTest`
+- A request larger than a small node's whole budget was let through alone, but counted in full, so every other connection was Refused until it had arrived. It is an overdraft now, outside what the others share. An append over the limits was also Refused there, not Invalid. `OversizedAppendTest`
 - Six connections with an append of 8 MB each filled the leader's room for waiting appends, and others' small ones were Refused. Found by measuring bystanders. `LargeAppendsTest`
 - A scan said nothing while it searched, so after 3 s the client took its node for dead and began again elsewhere. `GrpcCallsTest.aScanThatSearchesForLongSendsEmptyPages`
 - Axon's tracking tokens held only a position, so after a restore a processor skipped the new events at old positions. `EngineTest.aStoredTokenResumesInItsOwnHistoryAndInNoOther`
@@ -151,7 +152,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - The TypeScript client could turn Refused into Unknown: a timer that fired early left time for one more attempt, which then timed out. `write.test.ts`, "a back-off that reaches the deadline"
 - The console drew 10 s for a wait of 5 s, because one bucket of the histogram went from 2.5 s to 10 s. Found by a new user. `SampledTimerTest.aCallThatTimesOutAfterFiveSecondsIsCountedCloseToThat`
 - A subscription that began beyond the head raised the client's `lastSeen` to that position, because the node repeats it as progress, so later reads waited for events that did not exist. Found by reading. `SubscriptionTest.oneThatBeginsBeyondTheHeadFailsAndLeavesReadsAlone`
-- A subscription that began beyond the head waited in silence, and would then have skipped the events up to its position. `ClientGuideTest.aSubscriptionBeyondTheHeadFails`
+- A subscription that began beyond the head waited in silence, and would then have skipped the events up to its position. `ClientGuideTest.aSubscriptionBeyondTheHeadFailsAndLaterReadsAreAnswered`
 - A `nextAsync` that was cancelled or timed out still took its delivery, whose events were then never shown. Found by reading. `SubscriptionTest.aWaitThatWasGivenUpLosesNoEvent`
 - Found by review, in read views: a version that was slow to set up was ended as frozen (`PostgresViewTest.aVersionThatIsSlowToSetUpIsNotTakenForAFrozenInstance`), and workers that waited for a frozen instance could hold the whole pool (`aSuccessorWithOneConnectionStillEndsAFrozenTransaction`).
 - A voter with smaller segments than the one that uploaded before it stored the same segment for ever, and the archive stopped growing. Found by reading. `ArchivedLogTest.aVoterWithSmallerSegmentsGoesOnFromALargePartialOne`

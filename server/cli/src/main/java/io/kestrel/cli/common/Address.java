@@ -19,15 +19,18 @@ public record Address(String host, int port) {
 
     public InetSocketAddress resolve() {
         var address = new InetSocketAddress(host, port);
-        if (address.isUnresolved())
-            throw CommandFailure.invalid("The host of " + this + " is not known. Check its spelling.");
+        if (address.isUnresolved()) {
+            // Not "invalid", after which a service manager gives up: the name service may only be late.
+            throw new CommandFailure(
+                    ExitCode.FAILED,
+                    "The host of " + this + " is not known. Check its spelling, and the name service.");
+        }
         return address;
     }
 
-    /** Judged by what the name resolves to. One that does not resolve is not. */
+    /** Judged by what the name resolves to. */
     public boolean isLoopback() {
-        var address = new InetSocketAddress(host, port);
-        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+        return resolve().getAddress().isLoopbackAddress();
     }
 
     public boolean isWildcard() {
