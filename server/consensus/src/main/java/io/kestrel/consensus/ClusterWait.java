@@ -45,15 +45,8 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 : "%s, which cannot be reached or cannot write.".formatted(names(away));
         if (2 * away.size() >= size) return "it needs a majority of the voters. It is waiting for " + missing;
 
-        // What a seal proves is no mere doubt, and an operator's word does not remove it.
-        List<String> old = those(voter -> statuses.get(voter) instanceof PeerStatus status && runsOnOldDisk(status));
-        List<String> doubted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED && !old.contains(voter));
-        if (couldElect(status -> doubted.contains(status.id()) ? Standing.VOUCHED : worthOf(status))) {
-            return ("%s %s restarted with no valid seal, as after a reboot, and an old copy of a disk would look the same. "
-                            + "If a missing machine is gone for good, and each node has the very disk that it last ran on, run "
-                            + "`kestrel member vouch --all --connect %s`.")
-                    .formatted(missing, names(doubted), address);
-        }
+        if (adviceToVouch(address) instanceof String advice) return missing + " " + advice;
+        List<String> old = onOldDisks();
         List<String> causes = Stream.concat(
                         lost.stream().map(voter -> voter + " lost data"),
                         old.stream().map(voter -> voter + " runs on an old disk"))
@@ -62,11 +55,37 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 .formatted(missing, causes.isEmpty() ? "" : ", since " + String.join(" and ", causes), LAST_RESORT);
     }
 
-    /** For a cluster that has a leader, but has not committed {@code next} for a while. Null unless that is for want of copies. */
+    /** Null unless that would end the wait. */
+    private @Nullable String adviceToVouch(String address) {
+        // What a seal proves is no mere doubt, and an operator's word does not remove it.
+        List<String> old = onOldDisks();
+        List<String> doubted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED && !old.contains(voter));
+        if (!couldElect(status -> doubted.contains(status.id()) ? Standing.VOUCHED : worthOf(status))) return null;
+        return ("%s restarted with no valid seal, as after a reboot, and an old copy of a disk would look the same. "
+                        + "If a missing machine is gone for good, and each node has the very disk that it last ran on, run "
+                        + "`kestrel member vouch --all --connect %s`.")
+                .formatted(names(doubted), address);
+    }
+
+    private List<String> onOldDisks() {
+        return those(voter -> statuses.get(voter) instanceof PeerStatus status && runsOnOldDisk(status));
+    }
+
+    /**
+     * For a cluster that has a leader, but has not committed {@code next} for a while. Voters whose disks hang keep a leader in
+     * office, so it may lack a quorum all the same. Null unless it waits for other voters.
+     */
     @Nullable
-    String forCopies(LogPoint next) {
+    String forCommit(LogPoint next, String address) {
+        List<String> away = those(voter -> standingOf(voter) == null);
+        if (away.isEmpty() || couldElect(this::worthOf)) return forCopies(next);
+        String wait = "nothing commits without %s, which cannot be reached or cannot write.".formatted(names(away));
+        return adviceToVouch(address) instanceof String advice ? wait + " " + advice : wait;
+    }
+
+    private @Nullable String forCopies(LogPoint next) {
         Predicate<String> holds =
-                voter -> statuses.get(voter) instanceof PeerStatus status && !next.isAfter(status.lastEntry());
+                voter -> standingOf(voter) != null && statuses.get(voter) instanceof PeerStatus status && !next.isAfter(status.lastEntry());
         if (quorum.reached(voters, voter -> holds.test(voter) ? Standing.CONFIRMED : null)) return null;
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> behind = those(voter -> !away.contains(voter) && !holds.test(voter));

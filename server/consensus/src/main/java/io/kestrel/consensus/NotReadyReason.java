@@ -40,10 +40,10 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         if (ticker.driver().isRemoved() || (caughtUp && !voter.isVoter()))
             return NotReadyMessages.notAVoter(context.network().self());
         Member leader = voter.leader();
-        if (leader == null)
-            return clusterWait(voters).forLeader(context.network().self().grpcAddress());
+        String address = context.network().self().grpcAddress();
+        if (leader == null) return clusterWait(voters).forLeader(address);
         if (ticker.stuckEntry() instanceof LogPoint stuck
-                && clusterWait(voters).forCopies(stuck) instanceof String wait) return wait;
+                && clusterWait(voters).forCommit(stuck, address) instanceof String wait) return wait;
         if (caughtUp) return null;
         if (leader.id().equals(context.id())) return "it is applying its own log. No action is needed.";
         return "it is catching up with " + leader.id() + ". No action is needed.";

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,12 @@ class SickDiskTest {
     Path directory;
 
     private TestCluster threeVoters() throws IOException {
+        return threeVoters(false);
+    }
+
+    private TestCluster threeVoters(boolean keepsSeals) throws IOException {
         TestCluster cluster = new TestCluster(directory, 3);
+        cluster.keepsSeals = keepsSeals;
         cluster.tuning = options -> options.withDiskStallLimit(Duration.ofMillis(700));
         for (TestNode node : cluster.nodes)
             node.disk = new FaultyDisk(directory.resolve(node.id + "-undo"), diskOf(node), _ -> false)::wrap;
@@ -91,6 +97,52 @@ class SickDiskTest {
             cluster.commit("a");
             cluster.assertAllHold("a");
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALLED", "FULL"})
+    void aVoterThatRestartsBesideASickDiskCounts(State sickness) throws IOException {
+        try (var cluster = threeVoters(true)) {
+            TestNode sick = sickenOneFollowerAndRestartTheOther(cluster, sickness);
+            try {
+                cluster.commitAmong(cluster.others(sick), "b");
+            } finally {
+                diskOf(sick).state = State.WELL;
+            }
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALLED", "FULL"})
+    void afterARebootBesideASickDiskTheVotersSayWhatEndsTheWait(State sickness) throws IOException {
+        try (var cluster = threeVoters(false)) {
+            TestNode sick = sickenOneFollowerAndRestartTheOther(cluster, sickness);
+            try {
+                for (TestNode node : cluster.others(sick)) {
+                    cluster.await(
+                            node.id + " to say so",
+                            () -> node.waitingFor().matches(".*" + sick.id + ", which .*cannot write.*vouch --all.*"));
+                }
+                cluster.others(sick).forEach(node -> Eventually.result(node.consensus().vouch(false)));
+                cluster.commitAmong(cluster.others(sick), "b");
+            } finally {
+                diskOf(sick).state = State.WELL;
+            }
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    /** Returns the sick one. */
+    private TestNode sickenOneFollowerAndRestartTheOther(TestCluster cluster, State sickness) {
+        List<TestNode> followers = cluster.others(cluster.leader());
+        TestNode sick = followers.getFirst();
+        diskOf(sick).state = sickness;
+        cluster.commitAmong(cluster.others(sick), "a");
+        cluster.await("it to say so", () -> sick.waitingFor().contains("this node's disk"));
+        followers.getLast().kill();
+        followers.getLast().start();
+        return sick;
     }
 
     @Test

@@ -28,6 +28,7 @@ final class Leader {
     private final ReadIndexBatcher reads;
     private final Confirmations confirmations;
     private final StepDownPolicy policy;
+    private final StaleRosterDetector roster;
     private @Nullable HandOver handOver;
     private boolean resigned;
     private long nextHeartbeatNanos;
@@ -43,6 +44,7 @@ final class Leader {
         var slowness = new SlowLeaderDetector(env);
         followers = new Followers(env, campaign, slowness);
         policy = new StepDownPolicy(env, fitness, followers, slowness, pauseNanos);
+        roster = new StaleRosterDetector(env, campaign, followers);
         confirmations = new Confirmations(env, term);
         reads = new ReadIndexBatcher(onEnd -> proveLeadership(env.raft()::voters, onEnd));
         inTouchUntilNanos = env.now() + env.electionTimeoutNanos();
@@ -69,6 +71,7 @@ final class Leader {
         if (followers.areInTouch()) inTouchUntilNanos = now + env.electionTimeoutNanos() / 2;
         // Perhaps only the roster is out of date, and then the next election mends it.
         if (now > inTouchUntilNanos) resign("too few confirmed voters answer");
+        else if (roster.isStale()) resign("commits need a voter that has restarted, which counts after an election");
         else if (now >= resignAtNanos) resign("its handover did not end in time");
         else if (policy.decide(isHandingOver() || resignAtNanos != NEVER) instanceof StepDownPolicy.StepDown stepDown)
             stepDown(stepDown);

@@ -148,6 +148,11 @@ public final class Campaign<R> {
         return held.isEmpty() ? List.of() : release(voters);
     }
 
+    /** Whether the node has stored this term's entries through {@code index}, on the roster or not, or has that floor. */
+    public synchronized boolean hasPromised(String node, long index) {
+        return storedBy(node) >= index || promised(node, index) != null;
+    }
+
     /** Gives up the replies held since before this time. Raft must see them as lost. */
     public synchronized List<R> expire(long beforeNanos) {
         return take(reply -> reply.sinceNanos - beforeNanos < 0);
