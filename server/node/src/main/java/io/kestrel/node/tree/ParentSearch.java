@@ -117,7 +117,8 @@ final class ParentSearch implements AutoCloseable {
         }
         searchAtNanos = System.nanoTime() + jittered(FIRST_RETRY_MILLIS);
         boolean moved = search(everyLead(), Integer.MAX_VALUE);
-        superseded = file.whySuperseded(network);
+        // The voter that showed it may go away again. Only a parent that hears from a leader of this history undoes it.
+        if (superseded == null) superseded = file.whySuperseded(network);
         return moved ? Loop.AGAIN : retryLater();
     }
 

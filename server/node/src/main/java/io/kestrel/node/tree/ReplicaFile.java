@@ -1,5 +1,6 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,17 +106,23 @@ public final class ReplicaFile {
         throw HistoryFence.refusal(config.folder(), own, network.cluster(), other);
     }
 
-    /** Why this replica must not serve, if a majority of the voters that it last knew have shown another history. */
+    /**
+     * Why this replica must not serve, if one voter has shown a history that was begun from this one, or a majority of those
+     * that it last knew have shown any other. Fewer may be machines that now serve another cluster. It may wait for a voter.
+     */
     @Nullable
     String whySuperseded(PeerNetwork network) {
         if (!(content instanceof Content known)) return null;
-        List<UUID> others = known.voters.stream()
-                .map(network::historyAt)
-                .filter(theirs -> theirs != null && !theirs.equals(known.history))
-                .toList();
-        if (others.size() <= known.voters.size() / 2) return null;
-        return "it holds history %s, but its voters now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
-                .formatted(known.history, others.getFirst());
+        Predicate<String> differs = address -> network.historyAt(address) instanceof UUID theirs && !theirs.equals(known.history);
+        boolean outvoted = known.voters.stream().filter(differs).count() > known.voters.size() / 2;
+        return (outvoted ? known.voters : contacts())
+                .stream()
+                .filter(differs)
+                .filter(address -> outvoted || Descent.isShownAt(address, known.history, network, ASK_LIMIT))
+                .findFirst()
+                .map(address -> "it holds history %s, but its voters now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
+                        .formatted(known.history, network.historyAt(address)))
+                .orElse(null);
     }
 
     @Nullable

@@ -1,0 +1,147 @@
+package io.kestrel.node;
+
+import static io.kestrel.node.ScriptedNode.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.config.TreeOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Three voters and perhaps a read replica, whole and with real consensus, in this process. */
+final class WholeNodes implements AutoCloseable {
+    static final List<String> VOTERS = List.of("n1", "n2", "n3");
+
+    final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+
+    private final Path directory;
+    private final Map<String, String> addresses = new TreeMap<>();
+    private final Map<String, Path> folders = new TreeMap<>();
+    private final Map<String, KestrelNode> running = new TreeMap<>();
+    private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    /** Below the ephemeral range, which would steal a port from a node that restarts. */
+    private int nextPort = 10_000 + new Random().nextInt(1900);
+
+    private int machines;
+
+    WholeNodes(Path directory) {
+        this.directory = directory;
+        VOTERS.forEach(this::moveToNewMachine);
+    }
+
+    void found() {
+        VOTERS.forEach(this::start);
+        node("n1").administration().found().join();
+        await(() -> VOTERS.stream().allMatch(id -> status(id).ready()));
+    }
+
+    /** It gets an empty disk and another address. */
+    void moveToNewMachine(String id) {
+        addresses.put(id, freeAddress());
+        folders.put(id, newFolder());
+    }
+
+    void start(String id) {
+        running.put(id, KestrelNode.start(config(id, address(id), true, Objects.requireNonNull(folders.get(id)), addresses)));
+    }
+
+    void startReplica(String id) {
+        running.put(
+                id,
+                KestrelNode.start(config(id, freeAddress(), false, newFolder(), Map.of())
+                        .withTree(new TreeOptions(List.copyOf(addresses.values()), 8, Duration.ZERO))));
+    }
+
+    /** At this voter's address, with its id and the cluster's name. */
+    void foundAnotherClusterAt(String id) {
+        running.put(id, KestrelNode.start(config(id, address(id), true, newFolder(), Map.of(id, address(id)))));
+        node(id).administration().found().join();
+        await(() -> status(id).ready());
+    }
+
+    void stop(String id) {
+        Objects.requireNonNull(running.remove(id)).close();
+    }
+
+    KestrelNode node(String id) {
+        return Objects.requireNonNull(running.get(id));
+    }
+
+    NodeStatus status(String id) {
+        return node(id).store().status();
+    }
+
+    String leader() {
+        List<String> found = new ArrayList<>();
+        await(() -> found.addAll(running.keySet().stream()
+                .filter(id -> status(id).role() == NodeStatus.Role.LEADER)
+                .toList()));
+        return found.getFirst();
+    }
+
+    void sellThrough(String id, String seat) {
+        Group sale = Group.of(Append.of(Event.of("Sold", seat)).withKey(seat));
+        await(() -> node(id).store()
+                        .append(sale, Caller.within(1, Duration.ofSeconds(3)))
+                        .join()
+                        .getFirst()
+                instanceof AppendResult.Committed);
+    }
+
+    private NodeConfig config(String id, String address, boolean votes, Path folder, Map<String, String> voters) {
+        return NodeConfig.of(
+                        PeerOptions.of("test", new Member(id, address, "", "", votes), address),
+                        ConsensusOptions.of(folder, Map.copyOf(voters)))
+                .withSize(NodeSize.tiny())
+                .withClock(() -> Instant.now().plus(clockErrors.getOrDefault(id, Duration.ZERO)))
+                .withOnFatal(fatal::add);
+    }
+
+    private String address(String id) {
+        return Objects.requireNonNull(addresses.get(id));
+    }
+
+    private Path newFolder() {
+        return directory.resolve("machine" + ++machines);
+    }
+
+    private String freeAddress() {
+        while (true) {
+            try (var free = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+                return "127.0.0.1:" + free.getLocalPort();
+            } catch (IOException _) {
+                // Taken: try the next.
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        running.values().forEach(KestrelNode::close);
+        SealDirectory.usual().removeSealsOf(directory);
+        assertThat(fatal).isEmpty();
+    }
+}
