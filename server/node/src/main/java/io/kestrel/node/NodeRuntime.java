@@ -11,6 +11,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.archive.Archiver;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
@@ -119,8 +120,9 @@ final class NodeRuntime implements AutoCloseable {
         state = new LocalState(log, applied, indexer, indexed, readiness);
 
         ReadIndex readIndex = new ReadIndex(config.id(), consensus, network, applied, workers.deadlines());
+        ClusterClock clock = own(new ClusterClock(config.clock(), consensus, network, config.onFatal()));
         Appends appends =
-                own(new Appends(size.commit(), config.clock(), consensus, network, state, readIndex, workers, memory));
+                own(new Appends(size.commit(), clock, consensus, network, state, readIndex, workers, memory));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers.reads(), workers.failures());
         Subscriptions subscriptions = own(new Subscriptions(
                 readiness,
@@ -168,6 +170,7 @@ final class NodeRuntime implements AutoCloseable {
                         fileCatchUp,
                         archiver == null ? null : archiver.health(),
                         disk,
+                        clock,
                         clockSkew),
                 traffic,
                 memory);
@@ -175,6 +178,7 @@ final class NodeRuntime implements AutoCloseable {
 
         indexer.start();
         consensus.start(new Applier(state, appends, tree, clockSkew, restart));
+        if (!follows) clock.start();
         healing.watch(consensus, indexer);
         fileCatchUp.start();
         if (archiver != null) archiver.start();

@@ -9,6 +9,7 @@ import io.kestrel.model.Position;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.archive.ArchiveHealth;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
@@ -38,6 +39,7 @@ record StatusReport(
         FileCatchUp fileCatchUp,
         @Nullable ArchiveHealth archive,
         DiskUpkeep disk,
+        ClusterClock clock,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
         boolean ready = state.readiness().isReady();
@@ -78,6 +80,7 @@ record StatusReport(
     private Map<String, Object> details(CatchUpGauge.@Nullable Progress progress) {
         Map<String, Object> details = new LinkedHashMap<>(consensus.details());
         List<String> warnings = new ArrayList<>(consensus.warnings());
+        clock.warning().ifPresent(warnings::add);
         clockSkew.warning().ifPresent(warnings::add);
         disk.warning().ifPresent(warnings::add);
         // A node that is not ready does not look at the archive.

@@ -97,7 +97,12 @@ class UnfitLeaderTest {
         assertThat(nodes).allSatisfy(node -> assertThat(warnings(node)).isEqualTo("[]"));
 
         List.of("n1", "n2", "n3").forEach(id -> clockErrors.put(id, Duration.ofHours(1)));
-        sellThrough(leader());
+        // The leader believes the jump once it has read it from the others' clocks too.
+        await(() -> {
+            KestrelNode leader = leader();
+            sellThrough(leader);
+            return leader.state().applied().head().timestampMillis() > System.currentTimeMillis() + 60_000;
+        });
         clockErrors.clear();
 
         await(() -> nodes.stream().allMatch(node -> warnings(node).contains("ahead of this node's clock")));

@@ -53,7 +53,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     /** Each lane to a peer is a connection of its own, so that no lane queues behind another. */
     public enum Lane {
-        /** Consensus only: heartbeats and votes. */
+        /** Only between voters, and tiny: heartbeats, votes and readings of the clock. */
         CONTROL,
         /** Consensus only: log entries. */
         ENTRIES,

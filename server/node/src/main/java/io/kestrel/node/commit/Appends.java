@@ -19,7 +19,6 @@ import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +42,7 @@ public final class Appends implements AutoCloseable {
 
     public Appends(
             CommitTuning tuning,
-            InstantSource clock,
+            ClusterClock clock,
             Consensus consensus,
             PeerNetwork network,
             LocalState state,

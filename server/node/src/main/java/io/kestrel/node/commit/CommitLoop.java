@@ -19,7 +19,6 @@ import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.Verdict;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -64,7 +63,7 @@ final class CommitLoop implements AutoCloseable {
     private final Consensus consensus;
     private final AppliedLog applied;
     private final IndexedLog indexed;
-    private final InstantSource clock;
+    private final ClusterClock clock;
     private final Answers answers;
     private final Predicate<PendingAppend> tryToCatchUp;
     private final Consumer<PendingAppend> resolveAgain;
@@ -81,7 +80,7 @@ final class CommitLoop implements AutoCloseable {
             Consensus consensus,
             AppliedLog applied,
             IndexedLog indexed,
-            InstantSource clock,
+            ClusterClock clock,
             Answers answers,
             Predicate<PendingAppend> tryToCatchUp,
             Consumer<PendingAppend> resolveAgain,
@@ -150,6 +149,7 @@ final class CommitLoop implements AutoCloseable {
 
         Epoch epoch = epochs.current();
         if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseOldest();
+        if (!clock.hasBeenCompared()) return STALLED_NANOS;
 
         if (!(indexed.current() instanceof IndexView view)
                 || !(epoch.sequencer(view, tuning.window(), ruleActivity) instanceof Sequencer sequencer))

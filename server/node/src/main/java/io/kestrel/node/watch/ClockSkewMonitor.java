@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices when the log's timestamps are ahead of this node's clock. They never decrease, so once a leader's clock has run ahead,
+ * Notices when the log's timestamps are ahead of this node's clock. They never decrease, so once most voters' clocks have run ahead,
  * every later event gets that time until the clocks have caught up with it.
  */
 public final class ClockSkewMonitor {
@@ -41,8 +41,8 @@ public final class ClockSkewMonitor {
     }
 
     private String describe(long aheadMillis) {
-        return ("Events are stamped %s, which is %d s ahead of this node's clock. Either this clock is behind, or a leader's is "
-                        + "or was ahead. Check the clocks. Timestamps never decrease, so they stand still until that time.")
+        return ("Events are stamped %s, which is %d s ahead of this node's clock. Either this clock is behind, or most voters' are "
+                        + "or were ahead. Check the clocks. Timestamps never decrease, so they stand still until that time.")
                 .formatted(Instant.ofEpochMilli(newestMillis), aheadMillis / 1000);
     }
 }

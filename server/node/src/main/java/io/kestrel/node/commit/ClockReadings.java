@@ -1,0 +1,50 @@
+package io.kestrel.node.commit;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/**
+ * What the other voters' clocks last showed. A reading moves on by the monotonic clock, so it is not disturbed when this
+ * node's own clock jumps, and still counts while its voter is away. Thread-safe.
+ */
+final class ClockReadings {
+    /** Within this, the node's own clock is better than a reading that has crossed the network. */
+    private static final long TOLERATED_MILLIS = 1000;
+
+    private record Reading(long millis, long atNanos) {
+        long millisAt(long nowNanos) {
+            return millis + TimeUnit.NANOSECONDS.toMillis(nowNanos - atNanos);
+        }
+    }
+
+    private final Map<String, Reading> readings = new ConcurrentHashMap<>();
+
+    void add(String voter, long millis, long atNanos) {
+        readings.put(voter, new Reading(millis, atNanos));
+    }
+
+    void keepOnly(Collection<String> voters) {
+        readings.keySet().retainAll(voters);
+    }
+
+    int count() {
+        return readings.size();
+    }
+
+    /**
+     * This node's own time if that is near the median of all the clocks, and otherwise the median. Of two in the middle it
+     * takes the earlier: a time that is too early does harm only while it lasts, and one that is too late until it has come.
+     */
+    long correct(long ownMillis, long nowNanos) {
+        long[] times = LongStream.concat(
+                        LongStream.of(ownMillis),
+                        readings.values().stream().mapToLong(reading -> reading.millisAt(nowNanos)))
+                .sorted()
+                .toArray();
+        long median = times[(times.length - 1) / 2];
+        return Math.abs(ownMillis - median) <= TOLERATED_MILLIS ? ownMillis : median;
+    }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.node;
+
+import static io.kestrel.node.ScriptedNode.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One wrong clock, the leader's, does not get into the events' timestamps. */
+class LeaderClockTest {
+    /** Far more than a reading can be late, and far less than the clocks here are wrong. */
+    private static final Duration SLACK = Duration.ofMinutes(1);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"400, ahead of", "-400, behind"})
+    void aLeaderWhoseClockJumpsStampsWithTheOthersTimeAndSaysSo(int days, String direction) {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.found();
+            String leader = nodes.leader();
+            nodes.clockErrors.put(leader, Duration.ofDays(days));
+            // To outvote a clock that is behind, it takes readings of both others.
+            if (days < 0) await(() -> warnings(nodes, leader).contains(direction + " the other voters'"));
+
+            assertStampedRightly(nodes, leader);
+            await(() -> warnings(nodes, leader).contains(direction + " the other voters'"));
+        }
+    }
+
+    @Test
+    void norDoesOneThatBootsAheadAndLeadsAtOnceBesideADeadVoter() {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.found();
+            nodes.stop("n3");
+            nodes.stop("n1");
+            nodes.clockErrors.put("n1", Duration.ofDays(400));
+            nodes.start("n1");
+            await(() -> nodes.leader().equals("n1")
+                    || nodes.node("n2")
+                            .administration()
+                            .transferLeadership("n1")
+                            .handle((_, failure) -> failure == null)
+                            .join());
+
+            assertStampedRightly(nodes, "n1");
+        }
+    }
+
+    private static void assertStampedRightly(WholeNodes nodes, String id) {
+        Instant before = Instant.now();
+        nodes.sellThrough(id, "seat:A1");
+        await(() -> nodes.status(id).head().value() == 1);
+
+        assertThat(Instant.ofEpochMilli(nodes.node(id).state().applied().head().timestampMillis()))
+                .isBetween(before.minus(SLACK), Instant.now().plus(SLACK));
+    }
+
+    private static String warnings(WholeNodes nodes, String id) {
+        return String.valueOf(nodes.status(id).details().get("warnings"));
+    }
+}
