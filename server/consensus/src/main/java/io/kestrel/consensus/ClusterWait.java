@@ -84,8 +84,9 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
     }
 
     private @Nullable String forCopies(LogPoint next) {
-        Predicate<String> holds =
-                voter -> standingOf(voter) != null && statuses.get(voter) instanceof PeerStatus status && !next.isAfter(status.lastEntry());
+        Predicate<String> holds = voter -> standingOf(voter) != null
+                && statuses.get(voter) instanceof PeerStatus status
+                && !next.isAfter(status.lastEntry());
         if (quorum.reached(voters, voter -> holds.test(voter) ? Standing.CONFIRMED : null)) return null;
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> behind = those(voter -> !away.contains(voter) && !holds.test(voter));

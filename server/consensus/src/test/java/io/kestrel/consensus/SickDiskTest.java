@@ -124,7 +124,8 @@ class SickDiskTest {
                             node.id + " to say so",
                             () -> node.waitingFor().matches(".*" + sick.id + ", which .*cannot write.*vouch --all.*"));
                 }
-                cluster.others(sick).forEach(node -> Eventually.result(node.consensus().vouch(false)));
+                cluster.others(sick)
+                        .forEach(node -> Eventually.result(node.consensus().vouch(false)));
                 cluster.commitAmong(cluster.others(sick), "b");
             } finally {
                 diskOf(sick).state = State.WELL;

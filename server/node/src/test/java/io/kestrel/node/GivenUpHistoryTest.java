@@ -36,7 +36,8 @@ class GivenUpHistoryTest {
 
             await(() -> !nodes.status("r4").ready());
             assertThat(nodes.status("r4").waitingFor())
-                    .contains("its voters now have history " + nodes.status("n3").history());
+                    .contains(
+                            "its voters now have history " + nodes.status("n3").history());
 
             nodes.stop("n3");
             assertStays(nodes, false);

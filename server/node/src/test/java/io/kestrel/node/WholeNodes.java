@@ -45,7 +45,7 @@ final class WholeNodes implements AutoCloseable {
     /** Below the ephemeral range, which would steal a port from a node that restarts. */
     private int nextPort = 10_000 + new Random().nextInt(1900);
 
-    private int machines;
+    private final List<Path> everyFolder = new ArrayList<>();
 
     WholeNodes(Path directory) {
         this.directory = directory;
@@ -65,7 +65,9 @@ final class WholeNodes implements AutoCloseable {
     }
 
     void start(String id) {
-        running.put(id, KestrelNode.start(config(id, address(id), true, Objects.requireNonNull(folders.get(id)), addresses)));
+        running.put(
+                id,
+                KestrelNode.start(config(id, address(id), true, Objects.requireNonNull(folders.get(id)), addresses)));
     }
 
     void startReplica(String id) {
@@ -125,7 +127,8 @@ final class WholeNodes implements AutoCloseable {
     }
 
     private Path newFolder() {
-        return directory.resolve("machine" + ++machines);
+        everyFolder.add(directory.resolve("machine" + everyFolder.size()));
+        return everyFolder.getLast();
     }
 
     private String freeAddress() {
@@ -141,7 +144,7 @@ final class WholeNodes implements AutoCloseable {
     @Override
     public void close() {
         running.values().forEach(KestrelNode::close);
-        SealDirectory.usual().removeSealsOf(directory);
+        everyFolder.forEach(SealDirectory.usual()::removeSealsOf);
         assertThat(fatal).isEmpty();
     }
 }

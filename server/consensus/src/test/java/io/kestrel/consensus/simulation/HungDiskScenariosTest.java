@@ -105,7 +105,9 @@ class HungDiskScenariosTest {
                     cluster.note(machine.id + " restarts");
                     restart(machine);
                 }
-                assertThat(cluster.longestGapMillis(3000)).as(cluster::describe).isLessThanOrEqualTo(LONGEST_GAP_MILLIS);
+                assertThat(cluster.longestGapMillis(3000))
+                        .as(cluster::describe)
+                        .isLessThanOrEqualTo(LONGEST_GAP_MILLIS);
             }
             cluster.machines.forEach(Machine::cure);
             cluster.awaitHealth();

@@ -73,9 +73,8 @@ public final class ClusterClock implements AutoCloseable {
                 .filter(voter -> !voter.id().equals(network.self().id()))
                 .toList();
         readings.keepOnly(others.stream().map(Member::id).toList());
-        CompletableFuture.allOf(others.stream()
-                        .map(voter -> ask(voter, others.size()))
-                        .toArray(CompletableFuture<?>[]::new))
+        CompletableFuture.allOf(
+                        others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
                 .join();
         if (lastChance || others.isEmpty()) compared = true;
         return (compared ? BETWEEN_ROUNDS : BETWEEN_FIRST_ROUNDS).toNanos();

@@ -113,16 +113,18 @@ public final class ReplicaFile {
     @Nullable
     String whySuperseded(PeerNetwork network) {
         if (!(content instanceof Content known)) return null;
-        Predicate<String> differs = address -> network.historyAt(address) instanceof UUID theirs && !theirs.equals(known.history);
+        Predicate<String> differs =
+                address -> network.historyAt(address) instanceof UUID theirs && !theirs.equals(known.history);
         boolean outvoted = known.voters.stream().filter(differs).count() > known.voters.size() / 2;
         return (outvoted ? known.voters : contacts())
                 .stream()
-                .filter(differs)
-                .filter(address -> outvoted || Descent.isShownAt(address, known.history, network, ASK_LIMIT))
-                .findFirst()
-                .map(address -> "it holds history %s, but its voters now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
-                        .formatted(known.history, network.historyAt(address)))
-                .orElse(null);
+                        .filter(differs)
+                        .filter(address -> outvoted || Descent.isShownAt(address, known.history, network, ASK_LIMIT))
+                        .findFirst()
+                        .map(address ->
+                                "it holds history %s, but its voters now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
+                                        .formatted(known.history, network.historyAt(address)))
+                        .orElse(null);
     }
 
     @Nullable
