@@ -2,6 +2,8 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.repair.LogRepair;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -72,6 +74,44 @@ class SwappedSegmentTest {
             assertThat(log.repair().damagedSegments()).hasSize(1);
             assertThat(log.event(1).event().data().asText()).isEqualTo("ours");
         }
+    }
+
+    /** A write that the disk dropped leaves an earlier leader's record, and makes the whole file look like another log's. */
+    @Test
+    void aFileWithOneStaleRecordStaysUntilAllOfItHasBeenFetched() throws IOException {
+        var disk = new MemoryDisk(new SplittableRandom(1));
+        List<LogEntry> ours = history(Long.MAX_VALUE, "");
+        Segment segment = new Segment(1, 1);
+        Swap.write(disk.path("/stale"), history(2, "fake"));
+        Swap.write(disk.path("/first"), ours);
+        Swap.write(disk.path("/second"), ours);
+        byte[] stale = Files.readAllBytes(segment.file(disk.path("/stale")));
+        int recordBytes = RecordHeader.BYTES + ours.getFirst().payload().length;
+        disk.tamper(segment.file(disk.path("/first")), bytes -> {
+            System.arraycopy(stale, recordBytes, bytes, recordBytes, recordBytes);
+            return bytes;
+        });
+        disk.tamper(segment.file(disk.path("/second")), bytes -> {
+            bytes[6 * recordBytes - 1] ^= 1;
+            return bytes;
+        });
+
+        try (var first = SegmentLog.openUnwatched(disk.path("/first"), OPTIONS);
+                var second = SegmentLog.openUnwatched(disk.path("/second"), OPTIONS)) {
+            assertThat(repair(first, second).firstUnreadableIndex()).isPositive();
+            assertThat(first.entry(6)).as("the only intact copy").isEqualTo(ours.get(5));
+
+            assertThat(repair(second, first).firstUnreadableIndex()).isZero();
+            assertThat(repair(first, second).firstUnreadableIndex()).isZero();
+            for (LogEntry entry : ours) {
+                assertThat(first.entry(entry.index())).isEqualTo(entry);
+                assertThat(second.entry(entry.index())).isEqualTo(entry);
+            }
+        }
+    }
+
+    private static LogRepair.Outcome repair(SegmentLog log, SegmentLog peer) {
+        return log.repair().repair(1, (first, last, anchor) -> peer.repair().entriesFor(first, last, anchor, 500));
     }
 
     /** One event an entry. From {@code forkIndex} on, the events say {@code word} instead of "ours". */

@@ -1,5 +1,7 @@
 package io.kestrel.log.repair;
 
+import org.jspecify.annotations.Nullable;
+import java.io.Closeable;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
@@ -20,8 +22,11 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes fetched entries over one hole, front to back, once the damaged bytes have been set aside. */
-final class HolePatch {
+/**
+ * Writes fetched entries over one hole, front to back, once the damaged bytes have been set aside. A hole that is a whole file is
+ * filled in a {@link SegmentDraft}.
+ */
+final class HolePatch implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(HolePatch.class);
 
     private final SegmentCatalog catalog;
@@ -31,6 +36,7 @@ final class HolePatch {
     private Segment segment;
     private Fingerprint last;
     private long offset;
+    private @Nullable SegmentDraft draft;
 
     HolePatch(
             SegmentCatalog catalog,
@@ -56,21 +62,30 @@ final class HolePatch {
     boolean write(List<LogEntry> entries) throws IOException {
         List<LogRecord> records = verified(entries);
         if (records.isEmpty()) return false;
-        if (nextIndex() == hole.firstIndex()) setAside();
+        if (nextIndex() == hole.firstIndex()) begin();
         for (int from = 0; from < records.size(); ) from = writeIntoOneFile(records, from);
         return true;
     }
 
-    /** Another log's file is emptied, so that none of its records is left beyond ours. */
-    private void setAside() throws IOException {
-        Path file = segment.file(catalog.directory);
-        if (!hole.isWholeFile()) SegmentRewrite.decompress(catalog.directory, segment);
-        new Quarantine(catalog.directory).copy(file, hole.offset(), hole.endOffset());
-        if (!hole.isWholeFile() || segment.equals(catalog.tail().segment())) return;
-        try (var channel = Disk.openForWriting(file)) {
-            channel.truncate(0);
+    /** Those in a draft do not count until it is in place. */
+    long repairedEntries() {
+        return draft == null ? nextIndex() - hole.firstIndex() : 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (draft != null) draft.close();
+    }
+
+    private void begin() throws IOException {
+        // The last segment's records are known one by one, so there a hole holds no intact one.
+        if (hole.isWholeFile() && !segment.equals(catalog.tail().segment())) {
+            draft = SegmentDraft.toReplace(catalog, segment, last.chain());
+            if (draft == null) catalog.remember(new SegmentTable(segment));
+            return;
         }
-        catalog.remember(new SegmentTable(segment));
+        if (!hole.isWholeFile()) SegmentRewrite.decompress(catalog.directory, segment);
+        new Quarantine(catalog.directory).copy(segment.file(catalog.directory), hole.offset(), hole.endOffset());
     }
 
     private List<LogRecord> verified(List<LogEntry> entries) {
@@ -114,6 +129,10 @@ final class HolePatch {
             bytes.write(record.header().encode(offset + bytes.size()));
             bytes.write(record.payload());
         } while (to < records.size() && !isSegmentFull(offset + bytes.size()));
+        if (draft != null) {
+            addTo(draft, bytes.toByteArray(), records.get(to - 1).header().fingerprint());
+            return to;
+        }
         new RedoRecord(catalog.directory).write(segment, offset, bytes.toByteArray());
 
         if (startsSegment) catalog.insert(segment);
@@ -127,9 +146,19 @@ final class HolePatch {
         return to;
     }
 
+    private void addTo(SegmentDraft unfinished, byte[] bytes, Fingerprint reached) throws IOException {
+        unfinished.append(offset, bytes);
+        offset += bytes.length;
+        last = reached;
+        if (last.index() < hole.lastIndex() && !isSegmentFull(offset)) return;
+        unfinished.commit(last.index());
+        draft = null;
+    }
+
     /** Deleted segments show as a hole at the end of the one before them, and come back as files of their own. */
     private boolean isSegmentFull(long size) {
         return size >= segmentBytes
+ && (draft == null || draft.isCoveredBy(size))
                 && hole.endOffset() == Hole.OPEN
                 && catalog.ofIndex(nextIndex()).next() != null;
     }

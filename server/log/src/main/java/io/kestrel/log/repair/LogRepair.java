@@ -264,20 +264,21 @@ public final class LogRepair {
 
     private long fill(Inspection inspection, Hole hole, Fingerprint before, EntrySource source) {
         Fingerprint anchor = anchorFor(hole);
-        var patch = new HolePatch(catalog, inspection.segment(), hole, before, anchor, segmentBytes);
-        while (patch.nextIndex() <= hole.lastIndex()) {
-            List<LogEntry> entries = source.fetch(patch.nextIndex(), hole.lastIndex(), anchor);
-            catalog.rewriting.lock();
-            try {
-                if (catalog.truncations() != inspection.truncations() || !patch.write(entries)) break;
-                writer.reopenTail();
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot repair the log in " + catalog.directory, e);
-            } finally {
-                catalog.rewriting.unlock();
+        try (var patch = new HolePatch(catalog, inspection.segment(), hole, before, anchor, segmentBytes)) {
+            while (patch.nextIndex() <= hole.lastIndex()) {
+                List<LogEntry> entries = source.fetch(patch.nextIndex(), hole.lastIndex(), anchor);
+                catalog.rewriting.lock();
+                try {
+                    if (catalog.truncations() != inspection.truncations() || !patch.write(entries)) break;
+                    writer.reopenTail();
+                } finally {
+                    catalog.rewriting.unlock();
+                }
             }
+            return patch.repairedEntries();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot repair the log in " + catalog.directory, e);
         }
-        return patch.nextIndex() - hole.firstIndex();
     }
 
     /**

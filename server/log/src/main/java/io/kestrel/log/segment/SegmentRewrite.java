@@ -12,13 +12,14 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * Replaces a segment's file with one of the other form. The draft is synced and read back before one rename puts it in place,
+ * Replaces a segment's file with a new one, mostly of the other form. The draft is synced and read back before one rename puts it in place,
  * so after a power loss at any moment the name leads to the whole old file or the whole new one. Closing this deletes a draft
  * that was not put in place.
  */
 public final class SegmentRewrite implements Closeable {
     private static final String COMPRESSING = ".compressed.new";
     private static final String DECOMPRESSING = ".plain.new";
+    private static final String REPLACING = ".repaired.new";
 
     private final Path file;
     private final Path draft;
@@ -30,6 +31,10 @@ public final class SegmentRewrite implements Closeable {
 
     public static SegmentRewrite toCompress(Path file) {
         return new SegmentRewrite(file, COMPRESSING);
+    }
+
+    public static SegmentRewrite toReplace(Path file) {
+        return new SegmentRewrite(file, REPLACING);
     }
 
     /** Whether the file is the draft of a compressed segment. */
@@ -108,6 +113,6 @@ public final class SegmentRewrite implements Closeable {
     }
 
     private static boolean isDraft(Path file) {
-        return isCompressedDraft(file) || file.toString().endsWith(DECOMPRESSING);
+        return isCompressedDraft(file) || file.toString().endsWith(DECOMPRESSING) || file.toString().endsWith(REPLACING);
     }
 }
