@@ -2,6 +2,9 @@ package io.kestrel.index;
 
 import static io.kestrel.model.Invariants.check;
 
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CompletableFuture;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
@@ -52,6 +55,7 @@ public final class EventIndex implements AutoCloseable {
     private final Flusher flusher;
     private final long originPosition;
     private final WalkedBalances walkedBalances = new WalkedBalances();
+    private final CompletableFuture<UncheckedIOException> failure = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private EventIndex(IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
@@ -68,7 +72,7 @@ public final class EventIndex implements AutoCloseable {
                 ? OptionalLong.of(0)
                 : database.get(ContentDigest.key(), value -> ContentDigest.decode(value, stored.head()));
         var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
-        this.memory = new MemtableList(options, flushed, typeCodes, horizon, database::requireSound);
+        this.memory = new MemtableList(options, flushed, typeCodes, horizon, this::requireWritable);
         this.flusher = new Flusher(
                 database,
                 files,
@@ -76,7 +80,7 @@ public final class EventIndex implements AutoCloseable {
                 new MemtableWriter(database, files, typeCodes, options),
                 options,
                 logDurableThrough,
-                origin);
+                origin, failure);
     }
 
     /**
@@ -142,7 +146,12 @@ public final class EventIndex implements AutoCloseable {
     public @Nullable ChainHead checkpointTo(Path target) throws IOException {
         IndexCheckpoint before = files.checkpoint();
         if (before == null) return null;
-        database.checkpointTo(target);
+        try {
+            database.checkpointTo(target);
+        } catch (UncheckedIOException e) {
+            flusher.stopIfTheDiskHasFailed(e);
+            throw e;
+        }
         if (before.equals(files.checkpoint())) return before.head();
         Disk.deleteTree(target);
         return null;
@@ -191,6 +200,16 @@ public final class EventIndex implements AutoCloseable {
     /** Like {@link #add(Batch)}. It uses the batch up. */
     public void add(PreparedBatch batch) {
         memory.add(batch);
+    }
+
+    /** Completes if a write or sync fails. Nothing more is written then, and batches and questions are refused. */
+    public CompletionStage<UncheckedIOException> failure() {
+        return failure;
+    }
+
+    private void requireWritable() {
+        database.requireSound();
+        if (failure.isDone()) throw failure.join();
     }
 
     /** False while {@link #add} would block. */

@@ -51,10 +51,11 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
         if (goesOn) SegmentRewrite.decompress(directory, segment());
         try (var file = Disk.openForWriting(segment().file(directory));
                 var offsets = Disk.openForWriting(segment().offsetIndex(directory))) {
-            if (goesOn) file.truncate(end);
-            file.force(true);
-            Disk.write(offsets.truncate(0), 0, scan.toOffsetIndex());
-            offsets.force(false);
+            if (goesOn) Disk.truncate(file, end);
+            Disk.syncOnce(() -> file.force(true));
+            Disk.truncate(offsets, 0);
+ Disk.write(offsets, 0, scan.toOffsetIndex());
+            Disk.syncOnce(() -> offsets.force(false));
         }
         // A node that catches up writes terabytes that nobody is about to read.
         if (last.chain().timestampMillis() < System.currentTimeMillis() - RECENT_MILLIS)

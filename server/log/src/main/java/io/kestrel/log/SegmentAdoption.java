@@ -42,7 +42,8 @@ public final class SegmentAdoption {
             throws IOException {
         List<FinishedSegment> wanted;
         FinishedSegment ownTail;
-        try (SegmentLog log = SegmentLog.open(directory, options)) {
+        // Nobody would hear of a failure on the log's own thread, so its work is done on this one.
+        try (SegmentLog log = SegmentLog.openUnwatched(directory, options)) {
             Fingerprint end = copies.getLast().last();
             wanted = copies.stream()
                     .dropWhile(copy -> copy.last().index() <= log.lastIndex())
@@ -50,6 +51,7 @@ public final class SegmentAdoption {
             if (wanted.isEmpty()) return log.fingerprintAt(end.index()).equals(end);
             // The two logs need not be cut into files at the same entries, so the first file is taken entry by entry.
             if (!new SegmentAdoption(log).appendRestOf(wanted.getFirst(), staging)) return false;
+            log.keepUp();
             Segment tail = SegmentCatalog.list(directory, options.origin()).getLast();
             ownTail = new FinishedSegment(
                     log.fingerprintAt(tail.firstIndex() - 1), wanted.getFirst().last());
@@ -59,8 +61,8 @@ public final class SegmentAdoption {
         if (wanted.size() > 1 && !ownTail.verifyIn(directory, _ -> {})) return false;
         for (FinishedSegment copy : wanted.subList(1, wanted.size())) {
             Segment segment = copy.segment();
-            Files.move(segment.file(staging), segment.file(directory), StandardCopyOption.ATOMIC_MOVE);
-            Files.move(segment.offsetIndex(staging), segment.offsetIndex(directory), StandardCopyOption.ATOMIC_MOVE);
+            Disk.rename(segment.file(staging), segment.file(directory));
+            Disk.rename(segment.offsetIndex(staging), segment.offsetIndex(directory));
             // One at a time, or a power loss could leave a gap.
             Disk.syncDirectory(directory);
         }

@@ -266,6 +266,7 @@ public final class SegmentLog implements AutoCloseable {
     /** What the log's own thread does a few times a second. */
     void keepUp() throws IOException {
         try {
+            catalog.requireNoFailedWrite();
             reserve.check();
             mark.settle();
             catalog.syncOffsetIndexes();

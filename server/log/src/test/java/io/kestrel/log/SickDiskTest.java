@@ -3,6 +3,8 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.log.segment.Segment;
+import java.nio.file.Files;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -42,6 +44,19 @@ class SickDiskTest {
             assertThatThrownBy(() -> log.append(entries)).isInstanceOf(UncheckedIOException.class);
             assertThatThrownBy(() -> log.append(entries)).hasMessageContaining("an earlier write");
             assertThat(log.lastIndex()).isZero();
+        }
+    }
+
+    @Test
+    void aReaderWhoCannotWriteAnOffsetIndexAgainStopsTheLog() throws IOException {
+        try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
+            log.append(expected.grow(200));
+            Files.delete(new Segment(1, 1).offsetIndex(directory));
+            disk.failNextWrite();
+
+            assertThatThrownBy(() -> log.event(1)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(log::keepUp).hasMessage("Input/output error");
+            assertThat(log.backgroundFailure()).isDone();
         }
     }
 

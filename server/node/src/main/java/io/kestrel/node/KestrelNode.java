@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import java.io.UncheckedIOException;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.folder.FormatFile;
@@ -89,8 +90,13 @@ public final class KestrelNode implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         runtime.consensus().retire();
-        runtime.close();
-        NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
+        try {
+            runtime.close();
+        } catch (UncheckedIOException failure) {
+            config.onFatal().accept(failure);
+        } finally {
+            NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
+        }
     }
 
     /** Before the lock is taken, since that writes to the folder. */

@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import java.io.UncheckedIOException;
+import io.kestrel.log.io.Disk;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
@@ -241,16 +243,20 @@ final class NodeRuntime implements AutoCloseable {
         return part;
     }
 
+    /** @throws UncheckedIOException once all are closed, if a write or sync failed meanwhile */
     static void closeAll(Deque<AutoCloseable> parts) {
+        UncheckedIOException fatal = null;
         while (parts.pollFirst() instanceof AutoCloseable part) {
             try {
                 part.close();
             } catch (Exception failure) {
+ if (fatal == null && failure instanceof UncheckedIOException io && Disk.hasFailed(io)) fatal = io;
                 LOG.warn(
                         "{} did not stop cleanly. Nothing acknowledged is lost.",
                         part.getClass().getSimpleName(),
                         failure);
             }
         }
+        if (fatal != null) throw fatal;
     }
 }

@@ -1,5 +1,10 @@
 package io.kestrel.index.flush;
 
+import java.util.Objects;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import io.kestrel.index.rocks.RocksErrors;
+import io.kestrel.log.io.Disk;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.IndexCheckpoint;
@@ -56,6 +61,7 @@ public final class Flusher {
     private final int horizonKeys;
     private final ChainHead origin;
     private final LongSupplier logDurableThrough;
+    private final CompletableFuture<UncheckedIOException> failure;
     private final Thread thread =
             Thread.ofPlatform().name("index-flush").daemon().unstarted(this::run);
 
@@ -67,6 +73,7 @@ public final class Flusher {
     private volatile long settledThrough = -1;
     private volatile boolean stopping;
 
+    /** @param failure completed when a write or sync fails, after which nothing more is written */
     public Flusher(
             IndexStore database,
             IndexFiles files,
@@ -74,7 +81,9 @@ public final class Flusher {
             MemtableWriter writer,
             IndexOptions options,
             LongSupplier logDurableThrough,
-            ChainHead origin) {
+            ChainHead origin,
+            CompletableFuture<UncheckedIOException> failure) {
+        this.failure = failure;
         this.origin = origin;
         this.database = database;
         this.files = files;
@@ -95,9 +104,10 @@ public final class Flusher {
 
     private void run() {
         var random = new SplittableRandom();
-        while (!stopping && database.damage() == null) {
+        while (!stopping && database.damage() == null && !failure.isDone()) {
             database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
             if (memory.nextToFlush(restBeforeOtherWork()) == null) {
+                lookAtCompaction();
                 loadTermBloomFilter(TERMS_PER_LOAD);
                 warmer.workFor(LOADING_WAIT);
                 sweepIfDue();
@@ -112,6 +122,25 @@ public final class Flusher {
     private Duration restBeforeOtherWork() {
         if (files.termBloomFilter.isLoading()) return Duration.ZERO;
         return warmer.hasWork() ? LOADING_WAIT : IDLE_WAIT;
+    }
+
+    /** The next flush would hear of a failure too, but an idle index makes none. */
+    private void lookAtCompaction() {
+        try {
+            database.requireNoFailedCompaction();
+        } catch (UncheckedIOException e) {
+            stopIfTheDiskHasFailed(e);
+        } catch (DamagedIndexException remembered) {
+            LOG.debug("The index is damaged", remembered);
+        }
+    }
+
+    /** Returns whether it has. */
+    public boolean stopIfTheDiskHasFailed(UncheckedIOException e) {
+        if (!Disk.hasFailed(e)) return false;
+        IOException cause = Objects.requireNonNull(e.getCause());
+        failure.complete(new UncheckedIOException("cannot write the index in " + database.folder(), cause));
+        return true;
     }
 
     public void loadTermBloomFilter(int count) {
@@ -205,14 +234,14 @@ public final class Flusher {
 
     private boolean save(Saving saving) {
         try {
-            if (!saving.run()) return false;
+            if (failure.isDone() || !saving.run()) return false;
             if (failing) LOG.info("The index in {} is being saved again.", database.folder());
             failing = false;
             return true;
-        } catch (RocksDBException | UncheckedIOException e) {
-            if (!failing)
-                LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder(), e.getMessage());
-            failing = true;
+        } catch (RocksDBException e) {
+            onFailedSave(RocksErrors.asIoFailure(e));
+        } catch (UncheckedIOException e) {
+            onFailedSave(e);
         } catch (DamagedIndexException e) {
             LOG.warn("Stopped saving the index: {}", e.getMessage());
         } catch (RuntimeException | Error e) {
@@ -221,6 +250,12 @@ public final class Flusher {
             database.remember(new DamagedIndexException("flushing the index in " + database.folder() + " failed", e));
         }
         return false;
+    }
+
+    private void onFailedSave(UncheckedIOException e) {
+        if (stopIfTheDiskHasFailed(e)) return;
+        if (!failing) LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder(), e.getMessage());
+        failing = true;
     }
 
     /**

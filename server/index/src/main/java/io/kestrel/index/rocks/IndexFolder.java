@@ -41,9 +41,9 @@ public final class IndexFolder {
     public static Path emptyStaging(Path folder) {
         Path staging = staging(folder);
         try {
-            Files.createDirectories(staging);
+            Disk.writeOnce(() -> Files.createDirectories(staging));
             try (Stream<Path> files = Files.list(staging)) {
-                for (Path file : files.toList()) Files.delete(file);
+                for (Path file : files.toList()) Disk.writeOnce(() -> Files.delete(file));
             }
             return staging;
         } catch (IOException e) {

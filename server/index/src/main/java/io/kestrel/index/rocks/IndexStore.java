@@ -99,10 +99,13 @@ public interface IndexStore extends AutoCloseable {
     void ingest(List<String> files);
 
     /**
-     * Clears the error state that a failed write leaves, and reads one key. No reader gets in until the check has passed,
+     * Clears the error state that a full disk leaves, and reads one key. No reader gets in until the check has passed,
      * so none can see a store that came back with less than it had.
      */
     <T> T reopen(byte[] key, Decoder<T> check);
+
+    /** Throws what a write or sync of the store's own threads has met, if one has failed. */
+    default void requireNoFailedCompaction() {}
 
     /** Zero if the store cannot say. Whoever uses it next will hear why. */
     int uncompactedFiles();

@@ -1,5 +1,7 @@
 package io.kestrel.index.rocks;
 
+import org.rocksdb.WriteOptions;
+import org.rocksdb.WriteBatch;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
@@ -68,7 +70,7 @@ public final class RocksStore implements IndexStore {
             try {
                 return RocksDB.open(settings.database, folder.toString());
             } catch (RocksDBException e) {
-                if (!isDiskFull(e) || !Files.exists(folder.resolve("CURRENT"))) throw e;
+                if (!RocksErrors.isDiskFull(e) || !Files.exists(folder.resolve("CURRENT"))) throw e;
                 LOG.warn("The disk is full. The index in {} answers, but saves nothing until there is room.", folder);
                 return RocksDB.openReadOnly(settings.database, folder.toString());
             }
@@ -270,7 +272,7 @@ public final class RocksStore implements IndexStore {
                 return true;
             } catch (RocksDBException e) {
                 // That says nothing against the index itself.
-                throw new UncheckedIOException(new IOException(e.getMessage(), e));
+                throw RocksErrors.asIoFailure(e);
             }
         });
     }
@@ -290,8 +292,23 @@ public final class RocksStore implements IndexStore {
                 return true;
             } catch (RocksDBException e) {
                 if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) throw e;
-                throw new UncheckedIOException(new IOException(e.getMessage(), e));
+                throw RocksErrors.asIoFailure(e);
             }
+        });
+    }
+
+    /** RocksDB only counts the failures of its own threads. It names the one that has stopped it to whoever next writes. */
+    @Override
+    public void requireNoFailedCompaction() {
+        call(open -> {
+            if (open.getLongProperty("rocksdb.background-errors") == 0) return true;
+            try (var nothing = new WriteBatch();
+                    var atOnce = new WriteOptions()) {
+                open.write(atOnce.setDisableWAL(true).setNoSlowdown(true), nothing);
+            } catch (RocksDBException e) {
+                if (RocksErrors.isFailedWrite(e)) throw e;
+            }
+            return true;
         });
     }
 
@@ -321,31 +338,13 @@ public final class RocksStore implements IndexStore {
         }
     }
 
-    /** A shortage passes and a rebuild would not help it. Anything else, an unreadable file too, counts as damage. */
+    /** A rebuild would help neither a shortage nor a failed write. Anything else, an unreadable file too, counts as damage. */
     private RuntimeException translate(RocksDBException e) {
+        if (RocksErrors.isFailedWrite(e)) return RocksErrors.asIoFailure(e);
         String message = "the index in " + folder + ": " + e.getMessage();
-        return isEnvironmental(e)
+        return RocksErrors.isShortage(e)
                 ? new UncheckedIOException(new IOException(message, e))
                 : remember(new DamagedIndexException(message, e));
-    }
-
-    private static boolean isEnvironmental(RocksDBException e) {
-        return isDiskFull(e)
-                || says(e, "Too many open files")
-                || says(e, "Cannot allocate memory")
-                || says(e, "lock hold by current process")
-                || says(e, "While lock file");
-    }
-
-    private static boolean isDiskFull(RocksDBException e) {
-        Status status = e.getStatus();
-        return (status != null && status.getSubCode() == Status.SubCode.NoSpace)
-                || says(e, "No space left")
-                || says(e, "quota exceeded");
-    }
-
-    private static boolean says(RocksDBException e, String text) {
-        return String.valueOf(e.getMessage()).contains(text);
     }
 
     @Override

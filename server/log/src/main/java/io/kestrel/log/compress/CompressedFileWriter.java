@@ -1,5 +1,6 @@
 package io.kestrel.log.compress;
 
+import java.util.Arrays;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
@@ -29,7 +30,7 @@ public final class CompressedFileWriter {
         long storedBytes = (long) CompressedFile.HEADER_BYTES + table.capacity();
         var contentChecksum = new CRC32C();
         byte[] frames = new byte[Math.min(blocks, BLOCKS_PER_READ) * CompressedFile.mostFrameBytes(BLOCK_BYTES)];
-        target.truncate(0);
+        Disk.truncate(target, 0);
         try (var context = new ZstdCompressCtx()) {
             context.setLevel(LEVEL);
             for (long offset = 0; offset < contentBytes; offset += BLOCKS_PER_READ * BLOCK_BYTES) {
@@ -44,8 +45,8 @@ public final class CompressedFileWriter {
                     table.putLong(storedBytes + filled).putInt(Bytes.checksum(frames, filled, filled + frameBytes));
                     filled += frameBytes;
                 }
-                for (var out = ByteBuffer.wrap(frames, 0, filled); out.hasRemaining(); )
-                    storedBytes += target.write(out, storedBytes);
+                Disk.write(target, storedBytes, Arrays.copyOf(frames, filled));
+                storedBytes += filled;
             }
         }
         var file = new CompressedFile(BLOCK_BYTES, (int) contentChecksum.getValue(), contentBytes, storedBytes);

@@ -68,14 +68,14 @@ public final class CheckedFile {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         try {
             try (var channel = Disk.openForWriting(draft)) {
-                channel.truncate(0);
+                Disk.truncate(channel, 0);
                 Disk.write(channel, 0, encode(content, version));
                 Disk.syncOnce(() -> channel.force(true));
             }
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
+            Disk.rename(draft, file);
             known = content;
             knownVersion = version;
-            Disk.syncOnce(() -> Disk.syncDirectory(directory()));
+            Disk.syncDirectory(directory());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
         }

@@ -1,5 +1,8 @@
 package io.kestrel.log.io;
 
+import java.nio.file.StandardCopyOption;
+import java.nio.file.FileSystemException;
+import java.nio.channels.ClosedChannelException;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
@@ -28,7 +31,7 @@ public final class Disk {
     /** Makes the creation, renaming and removal of files in {@code directory} survive a power loss. */
     public static void syncDirectory(Path directory) throws IOException {
         try (var channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
+            syncOnce(() -> channel.force(true));
         }
     }
 
@@ -37,7 +40,7 @@ public final class Disk {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent == null || Files.isDirectory(directory)) return;
         createDirectory(parent);
-        Files.createDirectories(directory);
+        writeOnce(() -> Files.createDirectories(directory));
         syncDirectory(parent);
     }
 
@@ -70,19 +73,19 @@ public final class Disk {
     public static void deleteTree(Path root) throws IOException {
         if (!Files.exists(root)) return;
         try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) writeOnce(() -> Files.delete(path));
         }
     }
 
     /** The JDK has no exception for ENOSPC or EDQUOT, so their messages have to do. */
     public static boolean isFull(IOException failure) {
         String message = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
-        return message.contains("no space") || message.contains("quota");
+        return !hasFailed(failure) && (message.contains("no space") || message.contains("quota"));
     }
 
     /** Nor for EIO, which from a read means a bad sector. */
     public static boolean isUnreadable(IOException failure) {
-        return String.valueOf(failure.getMessage()).contains("Input/output error");
+        return !hasFailed(failure) && String.valueOf(failure.getMessage()).contains("Input/output error");
     }
 
     /** Returns false if the action failed because the disk is full. */
@@ -97,22 +100,70 @@ public final class Disk {
     }
 
     public static void writeZeros(FileChannel file, long from, long to) throws IOException {
-        for (long at = from; at < to; ) at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
+        writeOnce(() -> {
+            for (long at = from; at < to; ) at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
+        });
+    }
+
+    /**
+     * Whether this, or what caused it, must stop the node: a failed write or sync, or a dying disk. Work that is otherwise tried
+     * again, or done without, asks this first.
+     */
+    public static boolean hasFailed(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof WriteFailedException
+                    || cause instanceof SyncFailedException
+                    || cause instanceof DyingDiskException) return true;
+        }
+        return false;
+    }
+
+    /** Marks a failure of the change as the disk's, unless it says nothing against the disk. */
+    public static void writeOnce(Action change) throws IOException {
+        try {
+            change.run();
+        } catch (IOException e) {
+            throw ofWrite(e);
+        }
+    }
+
+    private static IOException ofWrite(IOException failure) {
+        // The subclasses say that a name is missing, taken or forbidden.
+        boolean isAboutAName = failure instanceof FileSystemException && failure.getClass() != FileSystemException.class;
+        boolean passes = isFull(failure) || String.valueOf(failure.getMessage()).contains("Too many open files");
+        return isAboutAName || passes || failure instanceof ClosedChannelException || hasFailed(failure)
+                ? failure
+                : new WriteFailedException(failure);
     }
 
     /** Whatever its cause, a failed sync must not pass for a full disk, after which work is tried again. */
     public static void syncOnce(Action sync) throws IOException {
         try {
             sync.run();
+        } catch (SyncFailedException e) {
+            throw e;
         } catch (IOException e) {
-            var failed = new SyncFailedException("a sync failed");
+            var failed = new SyncFailedException("a sync failed: " + e.getMessage());
             failed.initCause(e);
             throw failed;
         }
     }
 
     public static FileChannel openForWriting(Path file) throws IOException {
-        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        try {
+            return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            throw ofWrite(e);
+        }
+    }
+
+    /** In one step, and in place of any file of that name. Nothing is synced. */
+    public static void rename(Path from, Path to) throws IOException {
+        writeOnce(() -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING));
+    }
+
+    public static void truncate(FileChannel file, long size) throws IOException {
+        writeOnce(() -> file.truncate(size));
     }
 
     /** Fills {@code target} from {@code from} on, and returns how much of it is filled: less if the file ends. */
@@ -128,9 +179,11 @@ public final class Disk {
     }
 
     public static void write(FileChannel file, long offset, byte[] bytes) throws IOException {
+        writeOnce(() -> {
         for (int done = 0; done < bytes.length; ) {
             done += file.write(
                     ByteBuffer.wrap(bytes, done, Math.min(MAX_CALL_BYTES, bytes.length - done)), offset + done);
         }
+        });
     }
 }

@@ -21,7 +21,7 @@ public final class Quarantine {
     /** Moves a file or folder of the parent here, and returns where it now is. */
     public Path move(Path file) throws IOException {
         Path target = unusedName(String.valueOf(file.getFileName()));
-        Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+        Disk.rename(file, target);
         Disk.syncDirectory(folder);
         Disk.syncDirectory(parent);
         return target;
@@ -47,7 +47,7 @@ public final class Quarantine {
                 Disk.syncOnce(() -> target.force(true));
             }
         }
-        Disk.syncOnce(() -> Disk.syncDirectory(folder));
+        Disk.syncDirectory(folder);
     }
 
     private Path unusedName(String name) throws IOException {

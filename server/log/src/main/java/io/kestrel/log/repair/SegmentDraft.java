@@ -51,7 +51,8 @@ final class SegmentDraft implements Closeable {
 
     void append(long offset, byte[] bytes) throws IOException {
         try (var file = Disk.openForWriting(rewrite.draft())) {
-            Disk.write(file.truncate(offset), offset, bytes);
+            Disk.truncate(file, offset);
+ Disk.write(file, offset, bytes);
         }
     }
 

@@ -117,9 +117,9 @@ public final class TailRecovery {
         cutBytes += setAside(file, endOffset);
         Files.deleteIfExists(table.segment().offsetIndex(directory));
         try (var channel = Disk.openForWriting(file)) {
-            channel.truncate(endOffset);
+            Disk.truncate(channel, endOffset);
             if (tip.index() > syncedThrough) Disk.unlessFull(() -> writeAgain(channel, table.entry(syncedThrough + 1)));
-            channel.force(true);
+            Disk.syncOnce(() -> channel.force(true));
         }
         Disk.syncDirectory(directory);
         mark.raiseTo(tip.index());

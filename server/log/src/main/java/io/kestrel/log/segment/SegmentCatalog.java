@@ -1,5 +1,6 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.io.WriteFailedException;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
@@ -40,6 +41,7 @@ public final class SegmentCatalog {
     private volatile SegmentTable tail;
     private volatile List<SegmentTable> recent = List.of();
     private volatile Fingerprint tip;
+    private volatile @Nullable WriteFailedException failedWrite;
     private final Queue<Segment> unsyncedOffsetIndexes = new ConcurrentLinkedQueue<>();
     private final Queue<Segment> notWorthCaching = new ConcurrentLinkedQueue<>();
     private final AtomicLong truncations = new AtomicLong();
@@ -168,20 +170,30 @@ public final class SegmentCatalog {
     /** Returns false on a full disk: an offset index can always be made later. */
     public boolean writeOffsetIndex(SegmentTable table, ChainHead end) throws IOException {
         byte[] bytes = table.toOffsetIndex(SegmentDigests.of(end));
-        return Disk.unlessFull(() -> {
-            try (var file = Disk.openForWriting(table.segment().offsetIndex(directory))) {
-                Disk.write(file, 0, bytes);
-                file.truncate(bytes.length);
-            }
-            unsyncedOffsetIndexes.add(table.segment());
-        });
+        try {
+            return Disk.unlessFull(() -> {
+                try (var file = Disk.openForWriting(table.segment().offsetIndex(directory))) {
+                    Disk.write(file, 0, bytes);
+                    Disk.truncate(file, bytes.length);
+                }
+                unsyncedOffsetIndexes.add(table.segment());
+            });
+        } catch (WriteFailedException e) {
+            failedWrite = e;
+            throw e;
+        }
+    }
+
+    /** A read may have to rebuild an offset index, and a reader who fails does not stop the node. The log's own thread does. */
+    public void requireNoFailedWrite() throws WriteFailedException {
+        if (failedWrite instanceof WriteFailedException failure) throw failure;
     }
 
     /** Nothing waits for this. It only spares the rebuilding, and the false alarm, after a power loss. */
     public void syncOffsetIndexes() throws IOException {
         while (unsyncedOffsetIndexes.poll() instanceof Segment segment) {
             try (var file = FileChannel.open(segment.offsetIndex(directory))) {
-                file.force(false);
+                Disk.syncOnce(() -> file.force(false));
             } catch (NoSuchFileException e) {
                 // Its segment has been truncated since.
             }

@@ -70,13 +70,13 @@ public final class SegmentRewrite implements Closeable {
 
     /** The draft must have been synced and checked. */
     public void commit(Path directory) throws IOException {
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
-        Disk.syncOnce(() -> Disk.syncDirectory(directory));
+        Disk.rename(draft, file);
+        Disk.syncDirectory(directory);
     }
 
     @Override
     public void close() throws IOException {
-        Files.deleteIfExists(draft);
+        Disk.writeOnce(() -> Files.deleteIfExists(draft));
     }
 
     /** Returns whether every block was intact. */
@@ -84,7 +84,7 @@ public final class SegmentRewrite implements Closeable {
         boolean intact = true;
         var written = new CRC32C();
         try (FileChannel out = Disk.openForWriting(draft)) {
-            out.truncate(0);
+            Disk.truncate(out, 0);
             for (long at = 0; at < in.size(); at += in.blockBytes()) {
                 int length = (int) Math.min(in.blockBytes(), in.size() - at);
                 byte[] block = in.bytesAt(at, length);

@@ -54,7 +54,7 @@ public final class SyncMark implements Closeable {
         if (index == settled) return true;
         if (!writeSlot(nextSlot, index)) return false;
         syncFailed = true;
-        file.force(false);
+        Disk.syncOnce(() -> file.force(false));
         syncFailed = false;
         settled = index;
         nextSlot = nextSlot == 1 ? 2 : 1;
@@ -63,8 +63,8 @@ public final class SyncMark implements Closeable {
 
     /** Must be durable before entries are dropped, or their absence would look like a loss. */
     public synchronized void lowerTo(long index) throws IOException {
-        file.truncate(0);
-        file.force(true);
+        Disk.truncate(file, 0);
+        Disk.syncOnce(() -> file.force(true));
         settled = -1;
         raiseTo(index);
         settle();

@@ -39,6 +39,7 @@ public final class MemoryDisk {
 
     private long stepsToCrash = Long.MAX_VALUE;
     private boolean nextSyncFails;
+    private boolean nextWriteFails;
     private boolean nextWriteFindsNoSpace;
     private boolean ignoresSyncs;
     private volatile boolean full;
@@ -66,6 +67,10 @@ public final class MemoryDisk {
     public void failNextSync() {
         nextSyncFails = true;
     }
+
+    public void failNextWrite() {
+ nextWriteFails = true;
+ }
 
     public void runOutOfSpaceOnce() {
         nextWriteFindsNoSpace = true;
@@ -185,6 +190,10 @@ public final class MemoryDisk {
     int write(MemoryFile file, int offset, ByteBuffer source) throws IOException {
         step();
         if (full) throw noSpace();
+ if (nextWriteFails) {
+ nextWriteFails = false;
+ throw new IOException("Input/output error");
+ }
         int length = (random.nextInt(10) == 0 && !file.hasBadPages()) || nextWriteFindsNoSpace
                 ? 1 + random.nextInt(source.remaining())
                 : source.remaining();

@@ -2,6 +2,7 @@ package io.kestrel.node.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.log.io.WriteFailedException;
 import io.kestrel.archive.Archive;
 import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.store.ArchiveLocation;
@@ -59,11 +60,11 @@ final class ArchivePresence {
     /** A note that a crash has torn matches nothing, and is written again. */
     private void save(byte[] sighting) throws IOException {
         try (var file = Disk.openForWriting(note)) {
-            file.truncate(0);
+            Disk.truncate(file, 0);
             Disk.write(file, 0, sighting);
             Disk.syncOnce(() -> file.force(true));
-            Disk.syncOnce(() -> Disk.syncDirectory(note.resolveSibling(".")));
-        } catch (SyncFailedException failure) {
+            Disk.syncDirectory(note.resolveSibling("."));
+        } catch (SyncFailedException | WriteFailedException failure) {
             // This is the node's own disk, and must not pass for a failure of the archive, which is only tried again.
             onFatal.accept(new UncheckedIOException("cannot write " + note, failure));
             throw failure;

@@ -1,5 +1,7 @@
 package io.kestrel.node.copy;
 
+import java.io.UncheckedIOException;
+import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ final class CopyAttempt {
     private final AtomicLong missingBytes = new AtomicLong();
     private volatile @Nullable Supplier<String> doing;
     private volatile @Nullable String cancelled;
+    private volatile @Nullable Exception diskFailure;
 
     /** @param onStep runs often, on several threads, and throws {@link CopyFailedException} to end the attempt */
     CopyAttempt(Path staging, Consumer<CopyAttempt> onStep) {
@@ -72,8 +75,25 @@ final class CopyAttempt {
         return doing instanceof Supplier<String> sentence ? sentence.get() : null;
     }
 
-    void cancel(String reason) {
-        if (cancelled == null) cancelled = reason;
+    /** The first failure is the reason. A failure of this node's disk is kept as well, even if it comes later. */
+    void cancel(Exception failure) {
+        if (diskFailure == null && Disk.hasFailed(failure)) diskFailure = failure;
+        if (cancelled == null) cancelled = String.valueOf(failure.getMessage());
+    }
+
+    /**
+     * For when the attempt's threads have ended. After a failed sync, Linux still shows the pages that it could not write, and
+     * the next sync succeeds without them. So the files must go, or a later copy would go on from there.
+     */
+    void requireSoundDisk() {
+        if (!(diskFailure instanceof Exception cause)) return;
+        var fatal = new UncheckedIOException("cannot write a copied file in " + staging, new IOException(cause.getMessage(), cause));
+        try {
+            Disk.deleteTree(staging);
+        } catch (IOException | UncheckedIOException e) {
+            fatal.addSuppressed(e);
+        }
+        throw fatal;
     }
 
     /** @throws CopyFailedException if it is not */

@@ -266,16 +266,29 @@ public final class FileCatchUp implements AutoCloseable {
     }
 
     private Result attempt(String source, Path staging, Consumer<CopyAttempt> onStep, Work work) {
+        if (stopping) return Result.FAILED;
         var attempt = new CopyAttempt(staging, onStep);
         current.add(attempt);
         try {
             return work.as(attempt) ? Result.COPIED : Result.NEEDLESS;
         } catch (IOException | RuntimeException failure) {
+            attempt.cancel(failure);
+            stopIfTheDiskHasFailed(attempt);
             if (attempt.hasBegun()) LOG.info("Stopped copying from {}: {}", source, failure.getMessage());
             LOG.debug("The copy from {} failed", source, failure);
             return Result.FAILED;
         } finally {
             current.remove(attempt);
+        }
+    }
+
+    /** The index is copied beside the segments, and its thread is not waited for until they have arrived. */
+    private void stopIfTheDiskHasFailed(CopyAttempt attempt) {
+        try {
+            attempt.requireSoundDisk();
+        } catch (UncheckedIOException failure) {
+            stopping = true;
+            config.onFatal().accept(failure);
         }
     }
 
@@ -295,6 +308,7 @@ public final class FileCatchUp implements AutoCloseable {
         try {
             if (!stopping) Disk.deleteTree(staging);
         } catch (IOException | RuntimeException e) {
+            if (Disk.hasFailed(e)) config.onFatal().accept(e);
             LOG.debug("Cannot delete {}", staging, e);
         }
     }

@@ -69,7 +69,7 @@ final class FileCopier {
             attempt.requireWanted();
             copy(file);
         } catch (IOException | RuntimeException failure) {
-            attempt.cancel(String.valueOf(failure.getMessage()));
+            attempt.cancel(failure);
         }
     }
 
@@ -90,12 +90,12 @@ final class FileCopier {
                 written += chunk.length;
                 attempt.onCopied(chunk.length);
                 if (written - synced < BYTES_PER_SYNC) continue;
-                channel.force(false);
+                Disk.syncOnce(() -> channel.force(false));
                 synced = written;
             }
-            channel.force(false);
+            Disk.syncOnce(() -> channel.force(false));
         }
-        Files.move(part, folder.resolve(file.name()), StandardCopyOption.ATOMIC_MOVE);
+        Disk.rename(part, folder.resolve(file.name()));
     }
 
     private boolean isWhole(ListedFile file) throws IOException {

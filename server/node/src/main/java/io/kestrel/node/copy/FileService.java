@@ -1,5 +1,6 @@
 package io.kestrel.node.copy;
 
+import io.kestrel.log.io.WriteFailedException;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
@@ -212,6 +213,8 @@ public final class FileService implements AutoCloseable {
     private long tidy() {
         try {
             exports.tidy(state.log().hasRoom());
+        } catch (WriteFailedException e) {
+ throw new UncheckedIOException("cannot delete a checkpoint of the index", e);
         } catch (IOException | UncheckedIOException e) {
             LOG.debug("Cannot delete a checkpoint of the index, and will try again", e);
         }

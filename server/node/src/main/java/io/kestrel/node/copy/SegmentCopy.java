@@ -122,7 +122,7 @@ final class SegmentCopy {
                 }
             } catch (RuntimeException failure) {
                 consensus.pauseFetching(Duration.ZERO);
-                attempt.cancel(String.valueOf(failure.getMessage()));
+                attempt.cancel(failure);
                 throw failure;
             }
         }
@@ -166,6 +166,8 @@ final class SegmentCopy {
                 case TOO_FEW_ANSWERS -> throw new CopyFailedException("too few voters could confirm a segment");
             };
         } catch (IOException e) {
+            // The files are awaited in order, so this failure might never be asked for.
+            if (Disk.hasFailed(e)) attempt.cancel(e);
             throw new UncheckedIOException(e);
         }
     }

@@ -139,7 +139,7 @@ final class LogCompression {
     }
 
     private long restAfter(IOException failure) {
-        if (failure instanceof SyncFailedException || failure instanceof DyingDiskException)
+        if (Disk.hasFailed(failure))
             throw new UncheckedIOException("cannot compress the log in " + config.folder(), failure);
         if (Disk.isFull(failure)) return SHORTEST_REST.toNanos();
         LOG.warn("The log cannot be compressed for now: {}", failure.toString());

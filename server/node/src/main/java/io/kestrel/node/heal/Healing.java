@@ -1,5 +1,6 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.log.io.Disk;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.RestoreMark;
@@ -252,7 +253,7 @@ public final class Healing implements AutoCloseable {
     }
 
     private void stopIfTheDiskHasFailed(UncheckedIOException failure) {
-        if (failure.getCause() instanceof SyncFailedException || failure.getCause() instanceof DyingDiskException)
+        if (Disk.hasFailed(failure))
             config.onFatal().accept(failure);
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.node.heal;
 
+import java.io.UncheckedIOException;
+import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -37,12 +39,12 @@ final class ScrubBookmark {
         savedNanos = nanos.getAsLong();
         try {
             ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-            Files.delete(file);
+            Disk.writeOnce(() -> Files.delete(file));
             if (bytes.remaining() == BYTES) return Optional.of(new Place(bytes.getLong(), bytes.getLong()));
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (IOException e) {
-            LOG.debug("Cannot read {}", file, e);
+            doWithoutIt(e);
         }
         return Optional.empty();
     }
@@ -51,15 +53,16 @@ final class ScrubBookmark {
     void reached(Place place) {
         if (nanos.getAsLong() - savedNanos < SAVE_EVERY_NANOS) return;
         savedNanos = nanos.getAsLong();
+        byte[] bytes = ByteBuffer.allocate(BYTES).putLong(place.entry).putLong(place.indexFile).array();
         try {
-            Files.write(
-                    file,
-                    ByteBuffer.allocate(BYTES)
-                            .putLong(place.entry)
-                            .putLong(place.indexFile)
-                            .array());
+            Disk.writeOnce(() -> Files.write(file, bytes));
         } catch (IOException e) {
-            LOG.debug("Cannot write {}", file, e);
+            doWithoutIt(e);
         }
+    }
+
+    private void doWithoutIt(IOException failure) {
+        if (Disk.hasFailed(failure)) throw new UncheckedIOException("cannot write " + file, failure);
+        LOG.debug("Cannot use {}", file, failure);
     }
 }

@@ -46,6 +46,7 @@ public final class Indexer implements AutoCloseable {
     private final BooleanSupplier confirmed;
     private final Failures failures;
 
+    private final Consumer<Throwable> onFatal;
     private final Loop loop;
     private final ExecutorService reader = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("kestrel-indexer-reader").daemon().factory());
@@ -77,6 +78,7 @@ public final class Indexer implements AutoCloseable {
         this.confirmed = confirmed;
         this.failures = failures;
 
+        this.onFatal = onFatal;
         this.loop = new Loop("indexer", this::turn, onFatal);
     }
 
@@ -156,6 +158,7 @@ public final class Indexer implements AutoCloseable {
         EventIndex open = index;
         if (open == null) {
             open = EventIndex.open(folder, options, applied::durableThrough, origin);
+            open.failure().thenAccept(onFatal);
             index = open;
             awaitsRoom = false;
         }

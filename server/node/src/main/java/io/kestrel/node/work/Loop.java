@@ -1,5 +1,6 @@
 package io.kestrel.node.work;
 
+import io.kestrel.log.io.Disk;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -59,7 +60,8 @@ public final class Loop implements AutoCloseable {
                 else if (restNanos > 0) LockSupport.parkNanos(restNanos);
             }
         } catch (RuntimeException | Error failure) {
-            if (!closed) onFatal.accept(failure);
+            // Closing pulls things from under a turn. But the node may go on, with another loop on the same disk.
+            if (!closed || Disk.hasFailed(failure)) onFatal.accept(failure);
         }
     }
 
