@@ -30,9 +30,7 @@ public final class Disk {
 
     /** Makes the creation, renaming and removal of files in {@code directory} survive a power loss. */
     public static void syncDirectory(Path directory) throws IOException {
-        try (var channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            syncOnce(() -> channel.force(true));
-        }
+        syncFile(directory);
     }
 
     /** Creates the folder and any missing parents, so that they survive a power loss. */
@@ -60,13 +58,17 @@ public final class Disk {
                 if (Files.isDirectory(entry)) {
                     syncContents(entry);
                 } else if (Files.isRegularFile(entry)) {
-                    try (var file = FileChannel.open(entry, StandardOpenOption.READ)) {
-                        file.force(true);
-                    }
+                    syncFile(entry);
                 }
             }
         }
         syncDirectory(folder);
+    }
+
+    public static void syncFile(Path file) throws IOException {
+        try (var channel = FileChannel.open(file, StandardOpenOption.READ)) {
+            syncOnce(() -> channel.force(true));
+        }
     }
 
     /** Deletes the folder and all that it holds, if it exists. Nothing is synced. */

@@ -1,0 +1,76 @@
+package io.kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.disks.DiskHealth;
+import io.kestrel.disks.FaultyDisk;
+import io.kestrel.disks.PowerCut;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.repair.LogCheck;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MovedFolderTest {
+    private static final int SALES = 20;
+
+    private final AtomicInteger syncs = new AtomicInteger();
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aCopyThatNobodySyncedSurvivesAPowerCutOnceItsNodeHasServed() throws IOException {
+        try (var voters = new InProcessVoters(root, 1)) {
+            voters.sell(SALES);
+            voters.stop("n1");
+            Path moved = disk().wrap(root.resolve("moved"));
+            copy(voters.folder("n1"), moved);
+
+            voters.start("n1", moved, config -> config);
+            voters.sell(1);
+            voters.stop("n1");
+            PowerCut.apply(root.resolve("undo"), PowerCut.Survivors.NONE, new SplittableRandom(1));
+
+            LogCheck log = LogCheck.of(root.resolve("moved/log"), ChainHead.EMPTY, _ -> {});
+            assertThat(log.problems()).isEmpty();
+            assertThat(log.last().chain().position()).isEqualTo(SALES + 1);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    @Test
+    void aFolderThatHasStayedWhereItWasIsNotSyncedAgain() throws IOException {
+        Path folder = disk().wrap(Files.createDirectory(root.resolve("data")));
+        FolderSync.unlessSyncedHere(folder);
+        assertThat(syncs.getAndSet(0)).isPositive();
+
+        FolderSync.unlessSyncedHere(folder);
+        assertThat(syncs).hasValue(0);
+    }
+
+    private FaultyDisk disk() throws IOException {
+        var health = new DiskHealth() {
+            @Override
+            public void beforeSync() {
+                syncs.incrementAndGet();
+            }
+        };
+        return new FaultyDisk(root.resolve("undo"), health, _ -> false);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Path target = to.resolve(from.relativize(path).toString());
+                if (Files.isDirectory(path)) Files.createDirectories(target);
+                else Files.write(target, Files.readAllBytes(path));
+            }
+        }
+    }
+}
