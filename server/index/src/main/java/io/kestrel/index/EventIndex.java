@@ -2,9 +2,6 @@ package io.kestrel.index;
 
 import static io.kestrel.model.Invariants.check;
 
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.CompletableFuture;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
@@ -30,10 +27,13 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -80,7 +80,8 @@ public final class EventIndex implements AutoCloseable {
                 new MemtableWriter(database, files, typeCodes, options),
                 options,
                 logDurableThrough,
-                origin, failure);
+                origin,
+                failure);
     }
 
     /**

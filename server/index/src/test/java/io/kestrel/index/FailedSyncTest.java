@@ -44,9 +44,12 @@ class FailedSyncTest {
     @Test
     void onlyAFailedChangeCountsAgainstTheDisk() {
         assertThat(hasFailed("While fsync: 000009.sst: Input/output error")).isTrue();
-        assertThat(hasFailed("While appending to file: 000009.sst: Read-only file system")).isTrue();
-        assertThat(hasFailed("While pread offset 0 len 53: 000009.sst: Input/output error")).isFalse();
-        assertThat(hasFailed("While open a file for appending: 000009.sst: Too many open files")).isFalse();
+        assertThat(hasFailed("While appending to file: 000009.sst: Read-only file system"))
+                .isTrue();
+        assertThat(hasFailed("While pread offset 0 len 53: 000009.sst: Input/output error"))
+                .isFalse();
+        assertThat(hasFailed("While open a file for appending: 000009.sst: Too many open files"))
+                .isFalse();
     }
 
     private void flushFailing(EventIndex index, String message) {

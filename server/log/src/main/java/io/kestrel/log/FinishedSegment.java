@@ -38,7 +38,7 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
                     latest.set(record.header());
                     onRecord.accept(record);
                 });
-        if (!scan.holes().isEmpty()
+        if (scan.isDamaged()
                 || scan.brokenAtIndex() != 0
                 || !(latest.get() instanceof RecordHeader header)
                 || !header.fingerprint().equals(last)) return false;
@@ -54,7 +54,7 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
             if (goesOn) Disk.truncate(file, end);
             Disk.syncOnce(() -> file.force(true));
             Disk.truncate(offsets, 0);
- Disk.write(offsets, 0, scan.toOffsetIndex());
+            Disk.write(offsets, 0, scan.toOffsetIndex());
             Disk.syncOnce(() -> offsets.force(false));
         }
         // A node that catches up writes terabytes that nobody is about to read.

@@ -10,9 +10,7 @@ import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentScan;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 

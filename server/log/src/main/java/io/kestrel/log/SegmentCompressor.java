@@ -143,7 +143,7 @@ public final class SegmentCompressor {
     private boolean holdsTheSegment(Path draft, FinishedSegment ends, LongConsumer onBytesRead) throws IOException {
         SegmentScan scan = SegmentScan.ofDraft(
                 draft, ends.segment(), ends.before().chain(), ends.last().index(), onBytesRead);
-        return scan.holes().isEmpty()
+        return !scan.isDamaged()
                 && scan.brokenAtIndex() == 0
                 && ends.last().chain().equals(scan.chainAtEnd())
                 && scan.matchesOffsetIndex(catalog.directory);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.SegmentCompressor.Outcome;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.segment.LogOptions;
@@ -142,14 +143,54 @@ class CompressedSegmentTest {
                 if (round >= 150) disk.spoilSectorAt(FIRST.file(folder), round == 150 ? 0 : at);
                 else disk.tamper(FIRST.file(folder), bytes -> flipped(bytes, at));
 
-                assertThat(log.repair().scrub(1, _ -> {}).damagedEntries())
+                var scrubbed = log.repair().scrub(1, _ -> {});
+                assertThat(scrubbed.damagedEntries() > 0 || scrubbed.damagedHeader())
                         .as("at byte %d", at)
-                        .isPositive();
+                        .isTrue();
+                assertThat(log.repair().damagedSegments()).containsExactly(1L);
                 if (round % 10 == 0) expected.unreadableIn(log);
                 assertThat(log.repair().repair(1, expected.asPeer()).firstUnreadableIndex())
                         .isZero();
             }
             expected.assertHeldBy(log);
+        }
+    }
+
+    @Test
+    void aFlippedBitInTheHeaderCostsNoEntryAndNeedsNoPeer() throws IOException {
+        filled(600).close();
+        for (int at = 0; at < 32; at++) {
+            try (SegmentLog log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+                assertThat(compress(log, FIRST)).isInstanceOf(Outcome.Compressed.class);
+            }
+            int flippedAt = at;
+            disk.tamper(FIRST.file(folder), bytes -> flipped(bytes, flippedAt));
+            assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isNotEmpty();
+
+            try (SegmentLog log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+                expected.assertHeldBy(log);
+                assertThat(log.repair().repair(1, (_, _, _) -> List.of()).firstUnreadableIndex())
+                        .isZero();
+                assertThat(log.repair().damagedSegments()).isEmpty();
+            }
+            assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
+            assertThat(disk.filesIn(folder.resolve("damaged"))).hasSize(at + 1);
+        }
+    }
+
+    @Test
+    void aLostFirstSectorCostsOnlyTheBlocksWhoseRowsItHeld(@TempDir Path real) throws IOException {
+        LogOptions large = OPTIONS.withSegmentBytes(12 << 20);
+        try (SegmentLog log = SegmentLog.openUnwatched(real, large)) {
+            while (log.compressor().finishedBy(log.lastIndex()).isEmpty()) log.append(expected.grow(5000));
+            compress(log, FIRST);
+            try (var file = Disk.openForWriting(FIRST.file(real))) {
+                Disk.writeZeros(file, 0, 4096);
+            }
+
+            var scrubbed = log.repair().scrub(1, _ -> {});
+            assertThat(scrubbed.damagedEntries()).isBetween(1L, scrubbed.lastIndex() / 2);
+            assertThat(log.entry(scrubbed.lastIndex())).isEqualTo(expected.entry(scrubbed.lastIndex()));
         }
     }
 

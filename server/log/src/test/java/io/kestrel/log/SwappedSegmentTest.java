@@ -2,8 +2,6 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.segment.RecordHeader;
-import io.kestrel.log.repair.LogRepair;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -12,7 +10,9 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.repair.LogCheck;
+import io.kestrel.log.repair.LogRepair;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.model.Event;

@@ -62,16 +62,19 @@ final class FolderSync {
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
             for (Path entry : entries) {
                 // Closing the lock's file would give up the lock.
-                if (Files.isRegularFile(entry) && Files.isReadable(entry) && !entry.endsWith("lock")) Disk.syncFile(entry);
+                if (Files.isRegularFile(entry) && Files.isReadable(entry) && !entry.endsWith("lock"))
+                    Disk.syncFile(entry);
             }
         }
         Disk.syncDirectory(folder);
-        if (folder.toRealPath().getParent() instanceof Path parent && Files.isReadable(parent)) Disk.syncDirectory(parent);
+        if (folder.toRealPath().getParent() instanceof Path parent && Files.isReadable(parent))
+            Disk.syncDirectory(parent);
     }
 
     private void note() throws IOException {
         Disk.createDirectory(log);
-        try (DirectoryStream<Path> notes = Files.newDirectoryStream(folder, entry -> nameOf(entry).startsWith(WITNESS + "-"))) {
+        try (DirectoryStream<Path> notes =
+                Files.newDirectoryStream(folder, entry -> nameOf(entry).startsWith(WITNESS + "-"))) {
             for (Path earlier : notes) Files.delete(earlier);
         }
         for (Path directory : List.of(folder, log))

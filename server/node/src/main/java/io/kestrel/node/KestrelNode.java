@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import java.io.UncheckedIOException;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.folder.FormatFile;
@@ -16,6 +15,7 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

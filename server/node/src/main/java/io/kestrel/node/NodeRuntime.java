@@ -1,7 +1,5 @@
 package io.kestrel.node;
 
-import java.io.UncheckedIOException;
-import io.kestrel.log.io.Disk;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
@@ -10,6 +8,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.Disk;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.archive.Archiver;
 import io.kestrel.node.commit.Appends;
@@ -38,6 +37,7 @@ import io.kestrel.node.watch.ClockSkewMonitor;
 import io.kestrel.node.watch.StatusCollector;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
@@ -250,7 +250,7 @@ final class NodeRuntime implements AutoCloseable {
             try {
                 part.close();
             } catch (Exception failure) {
- if (fatal == null && failure instanceof UncheckedIOException io && Disk.hasFailed(io)) fatal = io;
+                if (fatal == null && failure instanceof UncheckedIOException io && Disk.hasFailed(io)) fatal = io;
                 LOG.warn(
                         "{} did not stop cleanly. Nothing acknowledged is lost.",
                         part.getClass().getSimpleName(),

@@ -118,7 +118,8 @@ class FailedWriteTest {
 
     private static void fillSegments(ScriptedNode node) {
         for (int i = 0; i < 6; i++)
-            node.commit(Append.of(Event.of("Sold").withData("x".repeat(LogOptions.tiny().segmentBytes()))));
+            node.commit(Append.of(
+                    Event.of("Sold").withData("x".repeat(LogOptions.tiny().segmentBytes()))));
     }
 
     private static void assertStops(ScriptedNode node) {

@@ -4,6 +4,7 @@ import static io.kestrel.node.ScriptedNode.await;
 
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
@@ -11,7 +12,6 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.log.segment.LogOptions;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
@@ -85,7 +85,8 @@ final class InProcessVoters implements AutoCloseable {
             new Random(i).nextBytes(data);
             Group sale = Group.of(
                     Append.of(Event.of("Sold", seat).withData(Data.wrap(data))).withKey(seat));
-            await(() -> node("n1").store()
+            await(() -> node("n1")
+                            .store()
                             .append(sale, Caller.within(1, Duration.ofSeconds(3)))
                             .join()
                             .getFirst()

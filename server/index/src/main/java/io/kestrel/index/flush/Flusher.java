@@ -1,10 +1,5 @@
 package io.kestrel.index.flush;
 
-import java.util.Objects;
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.index.rocks.RocksErrors;
-import io.kestrel.log.io.Disk;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.IndexCheckpoint;
@@ -16,11 +11,16 @@ import io.kestrel.index.memtable.Memtable;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.RocksErrors;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -254,7 +254,8 @@ public final class Flusher {
 
     private void onFailedSave(UncheckedIOException e) {
         if (stopIfTheDiskHasFailed(e)) return;
-        if (!failing) LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder(), e.getMessage());
+        if (!failing)
+            LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder(), e.getMessage());
         failing = true;
     }
 

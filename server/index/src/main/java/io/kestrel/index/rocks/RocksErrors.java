@@ -27,7 +27,7 @@ public final class RocksErrors {
         return WHILE_CHANGING.matcher(String.valueOf(e.getMessage())).find()
                 && !isShortage(e)
                 && !says(e, "No such file")
- && !says(e, "Permission denied");
+                && !says(e, "Permission denied");
     }
 
     static boolean isShortage(RocksDBException e) {

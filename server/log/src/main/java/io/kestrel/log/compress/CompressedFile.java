@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A block is checked before it is decompressed. Its checksum is mixed with its number and with the checksum of the whole
  * content, so that a block from another place or another file is refused as well. Damage spoils only the blocks that it
- * touches, unless it is in the header. Thread-safe.
+ * touches. A damaged header takes a {@link HeaderRecovery}. Thread-safe.
  *
  * @param contentChecksum the CRC-32C of the whole content
  * @param storedBytes the length of this file
  */
 public record CompressedFile(int blockBytes, int contentChecksum, long contentBytes, long storedBytes) {
-    static final int HEADER_BYTES = 32;
+    public static final int HEADER_BYTES = 32;
     static final int ROW_BYTES = Long.BYTES + Integer.BYTES;
 
     private static final short MAGIC = 'K' << 8 | 'Z';
@@ -152,7 +152,11 @@ public record CompressedFile(int blockBytes, int contentChecksum, long contentBy
 
     /** Its own inverse. */
     int mask(int frameChecksum, long block) {
-        return frameChecksum ^ contentChecksum ^ Long.hashCode((block + 1) * 0x9e3779b97f4a7c15L);
+        return frameChecksum ^ contentChecksum ^ saltOf(block);
+    }
+
+    static int saltOf(long block) {
+        return Long.hashCode((block + 1) * 0x9e3779b97f4a7c15L);
     }
 
     /** More than zstd makes of bytes that do not compress. */

@@ -1,6 +1,5 @@
 package io.kestrel.log.compress;
 
-import java.util.Arrays;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
@@ -8,6 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** Makes a {@link CompressedFile}. */

@@ -1,14 +1,14 @@
 package io.kestrel.log.io;
 
-import java.nio.file.StandardCopyOption;
-import java.nio.file.FileSystemException;
-import java.nio.channels.ClosedChannelException;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.Locale;
@@ -103,7 +103,8 @@ public final class Disk {
 
     public static void writeZeros(FileChannel file, long from, long to) throws IOException {
         writeOnce(() -> {
-            for (long at = from; at < to; ) at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
+            for (long at = from; at < to; )
+                at += file.write(ZEROS.slice(0, (int) Math.min(MAX_CALL_BYTES, to - at)), at);
         });
     }
 
@@ -131,7 +132,8 @@ public final class Disk {
 
     private static IOException ofWrite(IOException failure) {
         // The subclasses say that a name is missing, taken or forbidden.
-        boolean isAboutAName = failure instanceof FileSystemException && failure.getClass() != FileSystemException.class;
+        boolean isAboutAName =
+                failure instanceof FileSystemException && failure.getClass() != FileSystemException.class;
         boolean passes = isFull(failure) || String.valueOf(failure.getMessage()).contains("Too many open files");
         return isAboutAName || passes || failure instanceof ClosedChannelException || hasFailed(failure)
                 ? failure
@@ -182,10 +184,10 @@ public final class Disk {
 
     public static void write(FileChannel file, long offset, byte[] bytes) throws IOException {
         writeOnce(() -> {
-        for (int done = 0; done < bytes.length; ) {
-            done += file.write(
-                    ByteBuffer.wrap(bytes, done, Math.min(MAX_CALL_BYTES, bytes.length - done)), offset + done);
-        }
+            for (int done = 0; done < bytes.length; ) {
+                done += file.write(
+                        ByteBuffer.wrap(bytes, done, Math.min(MAX_CALL_BYTES, bytes.length - done)), offset + done);
+            }
         });
     }
 }

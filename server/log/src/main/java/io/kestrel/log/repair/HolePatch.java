@@ -1,12 +1,9 @@
 package io.kestrel.log.repair;
 
-import org.jspecify.annotations.Nullable;
-import java.io.Closeable;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
-import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
@@ -15,10 +12,11 @@ import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentTable;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,7 +156,7 @@ final class HolePatch implements Closeable {
     /** Deleted segments show as a hole at the end of the one before them, and come back as files of their own. */
     private boolean isSegmentFull(long size) {
         return size >= segmentBytes
- && (draft == null || draft.isCoveredBy(size))
+                && (draft == null || draft.isCoveredBy(size))
                 && hole.endOffset() == Hole.OPEN
                 && catalog.ofIndex(nextIndex()).next() != null;
     }

@@ -44,6 +44,7 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
                 problems.add("%s: entries %d to %d, from byte %d on, are damaged or missing"
                         .formatted(file, hole.firstIndex(), hole.lastIndex(), hole.offset()));
             }
+            if (scan.fileHeaderIsDamaged()) problems.add(file + ": its header is damaged");
             if (scan.brokenAtIndex() != 0)
                 problems.add(file + ": the hash chain breaks at entry " + scan.brokenAtIndex());
             if (finished && scan.holes().isEmpty() && !scan.matchesOffsetIndex(directory)) {

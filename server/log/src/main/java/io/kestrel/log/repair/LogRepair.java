@@ -14,6 +14,7 @@ import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.write.LogWriter;
 import java.io.IOException;
@@ -34,9 +35,11 @@ public final class LogRepair {
     /**
      * One segment's state.
      *
+     * @param damagedHeader that of a compressed file, which costs no entry
      * @param brokenAtIndex the first intact entry that does not follow from the one before it, or 0
      */
-    public record Scrubbed(long firstIndex, long lastIndex, long damagedEntries, long brokenAtIndex) {}
+    public record Scrubbed(
+            long firstIndex, long lastIndex, long damagedEntries, boolean damagedHeader, long brokenAtIndex) {}
 
     /** @param firstUnreadableIndex 0 if the segment is whole again */
     public record Outcome(long repairedEntries, long firstUnreadableIndex) {}
@@ -99,6 +102,7 @@ public final class LogRepair {
                 found.segment().firstIndex(),
                 found.lastIndex(),
                 damaged,
+                found.scan().fileHeaderIsDamaged(),
                 found.scan().brokenAtIndex());
     }
 
@@ -116,7 +120,10 @@ public final class LogRepair {
             }
         }
 
-        if (repaired > 0) {
+        boolean onlyTheHeader =
+                before.scan().fileHeaderIsDamaged() && before.scan().holes().isEmpty();
+        if (onlyTheHeader) makePlain(before);
+        if (repaired > 0 || onlyTheHeader) {
             repairedSegments.incrementAndGet();
             countRewritten(before.scan().badSectors().size());
         }
@@ -165,6 +172,22 @@ public final class LogRepair {
             return Optional.of(reader.fingerprint(index, proof));
         } catch (DamagedLogException | NoSuchElementException e) {
             return Optional.empty();
+        }
+    }
+
+    /** As filling a hole would. The segment is compressed again later. */
+    private void makePlain(Inspection inspection) {
+        Segment segment = inspection.segment();
+        catalog.rewriting.lock();
+        try {
+            if (catalog.truncations() != inspection.truncations()) return;
+            SegmentRewrite.decompress(catalog.directory, segment);
+            catalog.files.forget(segment);
+            LOG.warn("The header of {} was damaged, and the file has been rewritten", segment.file(catalog.directory));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot repair the log in " + catalog.directory, e);
+        } finally {
+            catalog.rewriting.unlock();
         }
     }
 

@@ -52,7 +52,7 @@ final class SegmentDraft implements Closeable {
     void append(long offset, byte[] bytes) throws IOException {
         try (var file = Disk.openForWriting(rewrite.draft())) {
             Disk.truncate(file, offset);
- Disk.write(file, offset, bytes);
+            Disk.write(file, offset, bytes);
         }
     }
 

@@ -24,7 +24,7 @@ public final class DamageList {
     }
 
     public void note(SegmentScan scan) {
-        if (!scan.holes().isEmpty()) add(scan.table().segment());
+        if (scan.isDamaged()) add(scan.table().segment());
         noteBreak(scan.brokenAtIndex());
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.log.segment;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.log.compress.HeaderRecovery;
 import io.kestrel.log.io.BadSectors;
 import java.io.IOException;
 import java.util.NavigableSet;
@@ -14,6 +15,7 @@ final class DecompressingReader implements SegmentReader {
 
     private final ReadAhead stored;
     private final CompressedFile file;
+    private final boolean headerIsDamaged;
     private final ByteSource content;
 
     /** The table lies at the front. Going back to it for each block would undo the reading ahead. */
@@ -24,7 +26,8 @@ final class DecompressingReader implements SegmentReader {
 
     private final long[] blockNumbers = {-1, -1};
 
-    private DecompressingReader(ReadAhead stored, CompressedFile file) throws IOException {
+    private DecompressingReader(ReadAhead stored, CompressedFile file, boolean headerIsDamaged) throws IOException {
+        this.headerIsDamaged = headerIsDamaged;
         this.stored = stored;
         this.file = file;
         content = file.contentIn(this::storedAt);
@@ -39,14 +42,21 @@ final class DecompressingReader implements SegmentReader {
     /** Takes over the closing of {@code stored}. */
     static SegmentReader ifCompressed(ReadAhead stored) throws IOException {
         try {
-            return new DecompressingReader(
-                    stored, CompressedFile.open((offset, length) -> read(stored, offset, length)));
-        } catch (DamagedBlockException plain) {
-            return stored;
+            ByteSource bytes = (offset, length) -> read(stored, offset, length);
+            if (CompressedFile.openIfCompressed(bytes) instanceof CompressedFile file)
+                return new DecompressingReader(stored, file, false);
+            return !RecordHeader.seemsToBegin(bytes.read(0, CompressedFile.HEADER_BYTES))
+                            && HeaderRecovery.of(bytes, stored.size()) instanceof CompressedFile file
+                    ? new DecompressingReader(stored, file, true)
+                    : stored;
         } catch (IOException | RuntimeException e) {
             stored.close();
             throw e;
         }
+    }
+
+    boolean headerIsDamaged() {
+        return headerIsDamaged;
     }
 
     int blockBytes() {

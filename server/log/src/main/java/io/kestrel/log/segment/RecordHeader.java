@@ -55,6 +55,11 @@ public record RecordHeader(
                 Fingerprint.readFrom(in), KINDS.get(kind), chained, payloadBytes, payloadChecksum, syncedThrough);
     }
 
+    /** By its magic and version alone, which spares a plain file the search for a compressed one's table. */
+    static boolean seemsToBegin(byte[] bytes) {
+        return bytes.length > MAGIC_AT + 1 && bytes[MAGIC_AT] == MAGIC && bytes[MAGIC_AT + 1] == FORMAT_VERSION;
+    }
+
     public byte[] encode(long fileOffset) {
         var out = ByteBuffer.allocate(BYTES).putInt(0).put(MAGIC).put(FORMAT_VERSION);
         out.put((byte) kind.ordinal()).put((byte) (chained ? 1 : 0));

@@ -1,10 +1,10 @@
 package io.kestrel.log.segment;
 
-import io.kestrel.log.io.WriteFailedException;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PageCache;
+import io.kestrel.log.io.WriteFailedException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

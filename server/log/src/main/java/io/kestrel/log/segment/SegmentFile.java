@@ -3,6 +3,7 @@ package io.kestrel.log.segment;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.log.compress.HeaderRecovery;
 import io.kestrel.log.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * that one rename replaces one with the other, and the first bytes tell them apart. Offsets and sizes are always those of the
  * plain form. Thread-safe.
  *
- * <p>A compressed file with a damaged header passes for a plain one in which no record is intact.
+ * <p>If the first bytes are damaged, the file is taken for plain unless it holds a compressed file's table.
  */
 public final class SegmentFile implements Closeable {
     private final FileChannel channel;
@@ -62,16 +63,25 @@ public final class SegmentFile implements Closeable {
 
     private @Nullable CompressedFile header() throws IOException {
         if (formIsKnown) return compressed;
+        byte[] start = readOrNothing(0, CompressedFile.HEADER_BYTES);
+        // A record's header never passes for that of a compressed file.
+        CompressedFile found = CompressedFile.openIfCompressed(ByteSource.of(start));
+        if (found == null && !RecordHeader.seemsToBegin(start))
+            found = HeaderRecovery.of(this::readOrNothing, channel.size());
+        // The rest of a plain file can be read without its first sector.
+        if (found == null && start.length == 0) return null;
+        compressed = found;
+        formIsKnown = true;
+        return found;
+    }
+
+    private byte[] readOrNothing(long offset, int length) throws IOException {
         try {
-            // A record's header never passes for that of a compressed file.
-            compressed = CompressedFile.openIfCompressed(ByteSource.of(channel));
+            return ByteSource.of(channel).read(offset, length);
         } catch (IOException e) {
-            // The rest of a plain file can be read without its first sector.
-            if (Disk.isUnreadable(e)) return null;
+            if (Disk.isUnreadable(e)) return new byte[0];
             throw e;
         }
-        formIsKnown = true;
-        return compressed;
     }
 
     boolean isOpen() {

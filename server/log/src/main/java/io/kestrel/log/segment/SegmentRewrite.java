@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -79,9 +78,9 @@ public final class SegmentRewrite implements Closeable {
         Disk.writeOnce(() -> Files.deleteIfExists(draft));
     }
 
-    /** Returns whether every block was intact. */
+    /** Returns whether all of the file was intact. */
     private boolean writePlain(DecompressingReader in) throws IOException {
-        boolean intact = true;
+        boolean intact = !in.headerIsDamaged();
         var written = new CRC32C();
         try (FileChannel out = Disk.openForWriting(draft)) {
             Disk.truncate(out, 0);
@@ -113,6 +112,8 @@ public final class SegmentRewrite implements Closeable {
     }
 
     private static boolean isDraft(Path file) {
-        return isCompressedDraft(file) || file.toString().endsWith(DECOMPRESSING) || file.toString().endsWith(REPLACING);
+        return isCompressedDraft(file)
+                || file.toString().endsWith(DECOMPRESSING)
+                || file.toString().endsWith(REPLACING);
     }
 }

@@ -38,6 +38,7 @@ public final class SegmentScan {
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
     private boolean compressed;
+    private boolean fileHeaderIsDamaged;
     private boolean chainIsInterrupted;
     private long position;
     private long offset;
@@ -141,6 +142,15 @@ public final class SegmentScan {
         return badSectors;
     }
 
+    /** That of a compressed file. It makes no hole, and takes no peer to repair. */
+    public boolean fileHeaderIsDamaged() {
+        return fileHeaderIsDamaged;
+    }
+
+    public boolean isDamaged() {
+        return fileHeaderIsDamaged || !holes.isEmpty();
+    }
+
     /** If so, the offsets of {@link #badSectors} cannot be compared with those of records. */
     public boolean isCompressed() {
         return compressed;
@@ -180,6 +190,7 @@ public final class SegmentScan {
         try (SegmentReader in = file.open()) {
             badSectors = in.badSectors();
             compressed = in instanceof DecompressingReader;
+            fileHeaderIsDamaged = in instanceof DecompressingReader blocks && blocks.headerIsDamaged();
             while (table.lastIndex() < lastIndex) {
                 RecordHeader header = in.headerAt(offset);
                 if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {

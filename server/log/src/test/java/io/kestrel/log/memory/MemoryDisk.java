@@ -69,8 +69,8 @@ public final class MemoryDisk {
     }
 
     public void failNextWrite() {
- nextWriteFails = true;
- }
+        nextWriteFails = true;
+    }
 
     public void runOutOfSpaceOnce() {
         nextWriteFindsNoSpace = true;
@@ -190,10 +190,10 @@ public final class MemoryDisk {
     int write(MemoryFile file, int offset, ByteBuffer source) throws IOException {
         step();
         if (full) throw noSpace();
- if (nextWriteFails) {
- nextWriteFails = false;
- throw new IOException("Input/output error");
- }
+        if (nextWriteFails) {
+            nextWriteFails = false;
+            throw new IOException("Input/output error");
+        }
         int length = (random.nextInt(10) == 0 && !file.hasBadPages()) || nextWriteFindsNoSpace
                 ? 1 + random.nextInt(source.remaining())
                 : source.remaining();

@@ -2,12 +2,12 @@ package io.kestrel.node.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kestrel.log.io.WriteFailedException;
 import io.kestrel.archive.Archive;
 import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.WriteFailedException;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;

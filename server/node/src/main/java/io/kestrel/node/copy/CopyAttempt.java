@@ -1,8 +1,8 @@
 package io.kestrel.node.copy;
 
-import java.io.UncheckedIOException;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +87,8 @@ final class CopyAttempt {
      */
     void requireSoundDisk() {
         if (!(diskFailure instanceof Exception cause)) return;
-        var fatal = new UncheckedIOException("cannot write a copied file in " + staging, new IOException(cause.getMessage(), cause));
+        var fatal = new UncheckedIOException(
+                "cannot write a copied file in " + staging, new IOException(cause.getMessage(), cause));
         try {
             Disk.deleteTree(staging);
         } catch (IOException | UncheckedIOException e) {

@@ -1,6 +1,5 @@
 package io.kestrel.node.copy;
 
-import io.kestrel.log.io.WriteFailedException;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
@@ -11,6 +10,7 @@ import io.kestrel.log.FinishedSegment;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.DirectIo;
+import io.kestrel.log.io.WriteFailedException;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
@@ -214,7 +214,7 @@ public final class FileService implements AutoCloseable {
         try {
             exports.tidy(state.log().hasRoom());
         } catch (WriteFailedException e) {
- throw new UncheckedIOException("cannot delete a checkpoint of the index", e);
+            throw new UncheckedIOException("cannot delete a checkpoint of the index", e);
         } catch (IOException | UncheckedIOException e) {
             LOG.debug("Cannot delete a checkpoint of the index, and will try again", e);
         }

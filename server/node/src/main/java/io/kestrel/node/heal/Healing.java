@@ -1,6 +1,5 @@
 package io.kestrel.node.heal;
 
-import io.kestrel.log.io.Disk;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.RestoreMark;
@@ -8,7 +7,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Position;
 import io.kestrel.model.StartupException;
@@ -19,7 +18,6 @@ import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.ReadThrottle;
 import io.kestrel.node.work.Unavailable;
-import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -253,8 +251,7 @@ public final class Healing implements AutoCloseable {
     }
 
     private void stopIfTheDiskHasFailed(UncheckedIOException failure) {
-        if (Disk.hasFailed(failure))
-            config.onFatal().accept(failure);
+        if (Disk.hasFailed(failure)) config.onFatal().accept(failure);
     }
 
     private ChainReport reportOn(long index) {

@@ -1,8 +1,8 @@
 package io.kestrel.node.heal;
 
-import java.io.UncheckedIOException;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -53,7 +53,10 @@ final class ScrubBookmark {
     void reached(Place place) {
         if (nanos.getAsLong() - savedNanos < SAVE_EVERY_NANOS) return;
         savedNanos = nanos.getAsLong();
-        byte[] bytes = ByteBuffer.allocate(BYTES).putLong(place.entry).putLong(place.indexFile).array();
+        byte[] bytes = ByteBuffer.allocate(BYTES)
+                .putLong(place.entry)
+                .putLong(place.indexFile)
+                .array();
         try {
             Disk.writeOnce(() -> Files.write(file, bytes));
         } catch (IOException e) {

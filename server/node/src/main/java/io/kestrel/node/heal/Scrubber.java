@@ -112,6 +112,12 @@ final class Scrubber {
 
     private LogRepair.Scrubbed scrubSegment(long index, ReadThrottle throttle, List<String> found) {
         LogRepair.Scrubbed segment = log.repair().scrub(index, throttle);
+        if (segment.damagedHeader()) {
+            found.add("the header of the compressed segment that starts at entry %d was damaged"
+                    .formatted(segment.firstIndex()));
+            incidents.report(
+                    "A compressed segment is being rewritten, since " + found.getLast() + ". Check this node's disk.");
+        }
         if (segment.damagedEntries() > 0) {
             found.add("%d entries between %d and %d were damaged or missing"
                     .formatted(segment.damagedEntries(), segment.firstIndex(), segment.lastIndex()));
