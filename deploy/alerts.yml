@@ -52,8 +52,8 @@ groups:
           summary: "{{ $labels.instance }} is nearly full, or will be within a day. Enlarge the volume of every node."
 
       - alert: KestrelArchiveBehind
-        # The voter that uploads knows best. A node with no archive gives NaN, which min ignores.
-        expr: min by (job) (kestrel_archive_lag_seconds) > 60
+        # Only the leader knows every commit: a follower that lags takes the archive for current.
+        expr: kestrel_archive_lag_seconds > 60 and on (job, instance) kestrel_is_leader == 1
         for: 2m
         labels: {severity: page}
         annotations:

@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.log.batch.Fingerprint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -107,6 +108,27 @@ public final class Archive {
     private static ArchiveObjects impatient(ArchiveObjects place) {
         return new ArchiveObjects(
                 place.store(), place.root(), Collections.min(List.of(place.patience(), PATIENCE_AT_FIRST)));
+    }
+
+    /**
+     * A writer marks the end last. So without a mark, its first run was cut off, or the log is gone. A backup that goes on beyond
+     * its mark lacks some of what its last run was to fetch, whereas a cluster is always on its way.
+     *
+     * @throws ArchiveException unless it may be taken for all that its writer had
+     */
+    public void requireFinished() throws IOException {
+        ArchivedLog log = log();
+        Fingerprint last = log.end().lastListed();
+        if (log.isMarked() && (kind == Kind.CLUSTER || last.index() <= log.markedEnd())) return;
+        if (last.index() == 0) throw new ArchiveException("It holds none of the log. Use another copy.");
+        throw new ArchiveException(
+                ("It is unfinished: its writer was interrupted or is still at work, or this is a part of a copy. %s "
+                                + "Otherwise use another copy, or give up all later events with 'kestrel restore --through %d'.")
+                        .formatted(
+                                kind == Kind.BACKUP
+                                        ? "If the cluster still runs, run the backup again."
+                                        : "If the cluster still runs, wait until its archive is current.",
+                                last.chain().position()));
     }
 
     public UUID history() {

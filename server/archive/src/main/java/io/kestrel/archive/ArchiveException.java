@@ -5,7 +5,7 @@ import java.nio.file.FileSystemException;
 import java.util.concurrent.CancellationException;
 
 /** The archive is damaged, or is not the one that was meant. The message says what to do. */
-public final class ArchiveException extends RuntimeException {
+public sealed class ArchiveException extends RuntimeException permits ForkedArchiveException {
     private static final long serialVersionUID = 1;
 
     public ArchiveException(String message) {

@@ -81,15 +81,22 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
      */
     <T> List<T> list(String after, Function<String, @Nullable T> parse, Predicate<T> isLast) throws IOException {
         List<T> found = new ArrayList<>();
+        walk(after, parse, item -> {
+            found.add(item);
+            return isLast.test(item);
+        });
+        return found;
+    }
+
+    /** Like {@link #list}, but it keeps nothing. */
+    <T> void walk(String after, Function<String, @Nullable T> parse, Predicate<T> isLast) throws IOException {
         for (String last = after; ; ) {
             ObjectStore.Page page = page(last, parse);
             for (String name : page.names()) {
                 T item = parse.apply(name);
-                if (item == null) continue;
-                found.add(item);
-                if (isLast.test(item)) return found;
+                if (item != null && isLast.test(item)) return;
             }
-            if (!page.hasMore()) return found;
+            if (!page.hasMore()) return;
             last = page.names().getLast();
         }
     }

@@ -1,13 +1,16 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.compress.ByteSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +21,18 @@ public final class ArchivedLog {
 
     /**
      * @param chain segments that lead from the entry that was asked for as far as possible
-     * @param superseded partial segments whose entries are all in one segment of the chain
+     * @param all the segments that were looked at, by their last entry
      * @param hasMore whether the chain may go on, in a further listing
      * @param hasGap whether there are later segments, which the chain does not reach
      */
-    public record Listing(
-            List<ArchivedSegment> chain, List<ArchivedSegment> superseded, boolean hasMore, boolean hasGap) {}
+    public record Listing(List<ArchivedSegment> chain, List<ArchivedSegment> all, boolean hasMore, boolean hasGap) {
+        /** Partial segments whose entries are all in one segment of the chain. */
+        List<ArchivedSegment> superseded() {
+            return all.stream()
+                    .filter(segment -> chain.stream().anyMatch(kept -> kept.supersedes(segment)))
+                    .toList();
+        }
+    }
 
     private final ArchiveObjects segments;
     private final ArchiveObjects ends;
@@ -46,13 +55,39 @@ public final class ArchivedLog {
             reached = next.last().index();
         }
         boolean hasGap = !found.isEmpty() && found.getLast().last().index() > reached;
-        return new Listing(
-                chain,
-                found.stream()
-                        .filter(segment -> chain.stream().anyMatch(kept -> kept.supersedes(segment)))
-                        .toList(),
-                !hasGap && full.get() == MOST_FULL_SEGMENTS,
-                hasGap);
+        boolean isCutShort = full.get() == MOST_FULL_SEGMENTS;
+        // A gap may have been filled by a segment that reaches much further, and so sorts after all of these.
+        if (hasGap && isCutShort && firstHolding(reached + 1, found.getLast()) instanceof ArchivedSegment bridge) {
+            chain.add(bridge);
+            found.add(bridge);
+            hasGap = false;
+        }
+        return new Listing(chain, found, isCutShort && !hasGap, hasGap);
+    }
+
+    /** It lists only from the mark of the end, so it is quick however long the log is. */
+    public ArchiveEnd end() throws IOException {
+        long marked = markedEnd();
+        Fingerprint last = lastListedFrom(marked);
+        return new ArchiveEnd(last.index() < marked ? lastListedFrom(0) : last, marked);
+    }
+
+    private Fingerprint lastListedFrom(long index) throws IOException {
+        var last = new AtomicReference<>(ArchiveReader.START);
+        segments.walk(CheckedName.padded(index), ArchivedSegment::parse, segment -> {
+            last.set(segment.last());
+            return false;
+        });
+        return Objects.requireNonNull(last.get());
+    }
+
+    private @Nullable ArchivedSegment firstHolding(long index, ArchivedSegment after) throws IOException {
+        var found = new AtomicReference<@Nullable ArchivedSegment>();
+        segments.walk(
+                after.name(),
+                ArchivedSegment::parse,
+                segment -> segment.holds(index) && found.compareAndSet(null, segment));
+        return found.get();
     }
 
     /** A full one wins even over a partial one that goes further, since the next full one is to begin where it ends. */
@@ -97,6 +132,10 @@ public final class ArchivedLog {
     public long markedEnd() throws IOException {
         List<Long> marks = marks();
         return marks.isEmpty() ? 0 : marks.getLast();
+    }
+
+    boolean isMarked() throws IOException {
+        return !marks().isEmpty();
     }
 
     private List<Long> marks() throws IOException {

@@ -15,17 +15,24 @@ public final class BatchAppender {
 
     private final ArchivedLog log;
     private final long segmentBytes;
+    private final Fingerprint lastStored;
     private final List<LogEntry> unsaved = new ArrayList<>();
     private long unsavedBytes;
     private Fingerprint saved;
     private ChainHead head;
 
-    /** @param end where the archive ends */
-    public BatchAppender(ArchivedLog log, Fingerprint end, long segmentBytes) {
+    /** @param end where the archive ends, or has its first gap */
+    public BatchAppender(ArchivedLog log, Fingerprint end, long segmentBytes) throws IOException {
         this.log = log;
         this.segmentBytes = segmentBytes;
+        lastStored = log.end().lastListed();
         saved = end;
         head = end.chain();
+    }
+
+    /** The last entry that earlier runs have left, even beyond a gap. Whatever fills the gap must lead there. */
+    public Fingerprint lastStored() {
+        return lastStored;
     }
 
     /** The end of what has been added, saved or not. */
@@ -39,14 +46,17 @@ public final class BatchAppender {
     }
 
     public void add(Batch batch) throws IOException {
-        if (!head.accepts(batch)) throw diverged();
-        unsaved.add(new LogEntry(saved.index() + unsaved.size() + 1, TERM, LogEntry.Kind.BATCH, batch.bytes()));
+        long index = saved.index() + unsaved.size() + 1;
+        if (!head.accepts(batch)
+                || (index == lastStored.index() && !batch.head().equals(lastStored.chain()))) throw diverged();
+        unsaved.add(new LogEntry(index, TERM, LogEntry.Kind.BATCH, batch.bytes()));
         unsavedBytes += RecordHeader.BYTES + batch.bytes().length;
         head = batch.head();
         if (unsavedBytes >= segmentBytes) save();
     }
 
     public void finish() throws IOException {
+        if (saved.index() + unsaved.size() < lastStored.index()) throw diverged();
         if (!unsaved.isEmpty()) save();
         log.markEnd(saved.index());
     }
@@ -64,6 +74,6 @@ public final class BatchAppender {
         return new ArchiveException(
                 ("The cluster's events are not those in the backup, which reaches position %d. The cluster may have gone on after losing data. "
                                 + "Keep this backup, and choose another place for new ones.")
-                        .formatted(head.position()));
+                        .formatted(Math.max(head.position(), lastStored.chain().position())));
     }
 }

@@ -1,10 +1,12 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.RecordHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Extends an archived log from a voter's own. It remembers only where to look: what to do next follows from a listing, so it
@@ -21,6 +23,7 @@ public final class LogUploader {
 
     private final ArchivedLog archived;
     private final CommittedEntries log;
+    private final LogComparison comparison;
     private final long segmentBytes;
     private final List<ArchivedSegment> partial = new ArrayList<>();
     private final List<ArchivedSegment> superseded = new ArrayList<>();
@@ -28,35 +31,48 @@ public final class LogUploader {
     private long listAfter;
 
     private Fingerprint endOfFull;
+    /** All that the last listing showed, also beyond a gap. */
+    private List<ArchivedSegment> listed = List.of();
 
     public LogUploader(ArchivedLog archived, CommittedEntries log, long segmentBytes) {
         this.archived = archived;
         this.log = log;
         this.segmentBytes = segmentBytes;
+        comparison = new LogComparison(log);
         endOfFull = log.fingerprintAt(0);
     }
 
     /**
      * Lists the archive, and returns the entry up to which it has no gap. The first call lists all of it.
      *
-     * @throws ArchiveException if this log has another entry there
+     * @throws ForkedArchiveException if any segment ends in another entry than this log has there
      */
     public Fingerprint findEnd() throws IOException {
+        ArchivedLog.Listing listing = archived.after(listAfter);
+        if (listAfter > 0 && listing.chain().stream().noneMatch(ArchivedSegment::isFull)) {
+            listAfter = 0;
+            listing = archived.after(0);
+        }
+        if (listAfter == 0) endOfFull = log.fingerprintAt(0);
+        partial.clear();
         superseded.clear();
         while (true) {
-            ArchivedLog.Listing listing = archived.after(listAfter);
-            if (listAfter > 0 && listing.chain().stream().noneMatch(ArchivedSegment::isFull)) {
-                listAfter = 0;
-                continue;
-            }
-            if (listAfter == 0) endOfFull = log.fingerprintAt(0);
-            partial.clear();
+            // Before anything is remembered, so that the next listing shows a fork again.
+            Set<ArchivedSegment> own = comparison.ownAmong(listing.all());
+            listed = listing.all();
             listing.chain().forEach(this::extend);
             listing.superseded().stream()
+                    .filter(own::contains)
                     .limit(MOST_DELETED_AT_ONCE - superseded.size())
                     .forEach(superseded::add);
-            if (!listing.hasMore()) return requireOwn(end());
+            if (!listing.hasMore()) return end();
+            listing = archived.after(end().index());
         }
+    }
+
+    /** The last entry that {@link #findEnd} has just seen, even beyond a gap. Only a log that holds it may upload. */
+    public Fingerprint lastListed() {
+        return listed.isEmpty() ? end() : listed.getLast().last();
     }
 
     /**
@@ -65,14 +81,15 @@ public final class LogUploader {
      * @param throughIndex beyond that end, and committed
      */
     public ArchivedSegment uploadNext(long throughIndex) throws IOException {
-        ArchivedSegment next = cut(requireOwn(end()), throughIndex);
-        if (bytesOf(partial) + next.bytes() >= segmentBytes) {
-            if (!partial.isEmpty()) next = cut(endOfFull, throughIndex);
-        } else if (partial.size() >= MOST_PARTIAL_SEGMENTS) {
-            next = cut(startOfMerge(), throughIndex);
+        // Again, since this log may have grown to where it can tell.
+        Set<ArchivedSegment> own = comparison.ownAmong(listed);
+        if (!comparison.isOwn(lastListed())) {
+            throw new ArchiveException("This node cannot compare its entry %d with the archive's yet."
+                    .formatted(lastListed().index()));
         }
+        ArchivedSegment next = nextSegment(throughIndex);
         archived.put(next, log::entry);
-        partial.stream().filter(next::supersedes).forEach(superseded::add);
+        partial.stream().filter(next::supersedes).filter(own::contains).forEach(superseded::add);
         while (!superseded.isEmpty()) archived.delete(superseded.removeLast());
         return next;
     }
@@ -96,6 +113,18 @@ public final class LogUploader {
         return partial.isEmpty() ? endOfFull : partial.getLast().last();
     }
 
+    private ArchivedSegment nextSegment(long throughIndex) {
+        ArchivedSegment fresh = cut(end(), throughIndex);
+        try {
+            if (bytesOf(partial) + fresh.bytes() >= segmentBytes)
+                return partial.isEmpty() ? fresh : cut(endOfFull, throughIndex);
+            return partial.size() >= MOST_PARTIAL_SEGMENTS ? cut(startOfMerge(), throughIndex) : fresh;
+        } catch (DamagedLogException _) {
+            // Entries that the archive has are damaged here, and their repair from it may need these later ones.
+            return new ArchivedSegment(fresh.before(), fresh.last(), fresh.bytes(), false);
+        }
+    }
+
     /** Its entries at least double what they lie in, so each is uploaded again only a few times. */
     private Fingerprint startOfMerge() {
         int first = 0;
@@ -108,17 +137,14 @@ public final class LogUploader {
     private ArchivedSegment cut(Fingerprint before, long throughIndex) {
         long index = before.index();
         long bytes = 0;
-        while (index < throughIndex && bytes < segmentBytes)
-            bytes += RecordHeader.BYTES + log.entry(++index).payload().length;
-        return new ArchivedSegment(requireOwn(before), log.fingerprintAt(index), bytes, bytes >= segmentBytes);
-    }
-
-    private Fingerprint requireOwn(Fingerprint entry) {
-        if (entry.index() > log.lastIndex() || log.fingerprintAt(entry.index()).equals(entry)) return entry;
-        throw new ArchiveException(
-                ("Its events at position %d are not this cluster's, which may have gone on after losing data. "
-                                + "Keep it, and choose another folder or prefix.")
-                        .formatted(entry.chain().position()));
+        try {
+            for (; index < throughIndex && bytes < segmentBytes; index++)
+                bytes += RecordHeader.BYTES + log.entry(index + 1).payload().length;
+        } catch (DamagedLogException damage) {
+            // What is new and intact goes up all the same.
+            if (index <= end().index()) throw damage;
+        }
+        return new ArchivedSegment(before, log.fingerprintAt(index), bytes, bytes >= segmentBytes);
     }
 
     private static long bytesOf(List<ArchivedSegment> segments) {

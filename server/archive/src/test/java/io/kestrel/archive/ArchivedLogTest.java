@@ -185,11 +185,11 @@ class ArchivedLogTest {
                 .hasMessageContaining("is a backup of history " + HISTORY);
         assertThatThrownBy(() -> Archive.of(HISTORY, Archive.Kind.BACKUP, store, Duration.ZERO))
                 .hasMessageContaining("by itself");
-        var fork = new MemoryLog("SeatHeld").grow(20);
+        var fork = new MemoryLog("SeatHeld").grow(5);
         var forked = new LogUploader(archived(), fork, 2_000);
         // It lags, so it cannot tell yet.
         forked.findEnd();
-        fork.grow(20);
+        fork.grow(35);
         assertThatThrownBy(() -> forked.uploadNext(40)).hasMessageContaining("not this cluster's");
         assertThat(store.keysWith("")).isEqualTo(before);
     }

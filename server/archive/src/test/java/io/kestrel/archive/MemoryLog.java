@@ -6,18 +6,32 @@ import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.model.Event;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A log with every kind of entry: events, control records alone, a batch that does not chain, and no batch at all. */
 final class MemoryLog implements CommittedEntries {
     final List<LogRecord> records = new ArrayList<>();
+    /** The indexes of entries that cannot be read. */
+    final Set<Long> damaged = new HashSet<>();
+
     private final String type;
 
     MemoryLog(String type) {
         this.type = type;
+    }
+
+    /** A log that was rolled back to that entry of this one, and goes on with events of another type. */
+    MemoryLog forkAfter(int index, String otherType) {
+        var fork = new MemoryLog(otherType);
+        fork.records.addAll(records.subList(0, index));
+        return fork;
     }
 
     MemoryLog grow(int entries) {
@@ -36,6 +50,13 @@ final class MemoryLog implements CommittedEntries {
             records.add(LogRecord.following(head, entry, 0));
         }
         return this;
+    }
+
+    long bytesAfter(int index) {
+        return records.stream()
+                .skip(index)
+                .mapToLong(record -> record.header().recordBytes())
+                .sum();
     }
 
     List<ChainHead> heads() {
@@ -61,6 +82,7 @@ final class MemoryLog implements CommittedEntries {
     }
 
     private LogRecord at(long index) {
+        if (damaged.contains(index)) throw new DamagedLogException(Path.of("log"), "entry " + index);
         return records.get((int) index - 1);
     }
 }

@@ -121,6 +121,12 @@ public interface Consensus extends AutoCloseable {
     /** Before {@link #start}, and only if this process has held the data folder ever since the promise. */
     default void resume(CatchUpPromise promise) {}
 
+    /**
+     * Before {@link #start}, for a node that knows of entries which its whole history has lost. It counts as having lost data, and
+     * no leader can confirm it. So a majority of such voters has no leader, and can accept the loss.
+     */
+    default void withdraw() {}
+
     NodeStatus.Role role();
 
     long term();

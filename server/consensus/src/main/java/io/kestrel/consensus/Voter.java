@@ -197,6 +197,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
+    public void withdraw() {
+        context.self().rejoin().withdraw();
+    }
+
+    @Override
     public NodeStatus.Role role() {
         Raft raft = ticker.raft();
         if (ticker.leadingTerm() != 0) return NodeStatus.Role.LEADER;

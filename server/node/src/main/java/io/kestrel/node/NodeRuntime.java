@@ -10,7 +10,9 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.archive.ArchiveVerdict;
 import io.kestrel.node.archive.Archiver;
+import io.kestrel.node.archive.LossGuard;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.config.ArchiveOptions;
@@ -100,6 +102,8 @@ final class NodeRuntime implements AutoCloseable {
         consensus = own(healing.onceReadable(() -> follows
                 ? new ReadReplica(config, log, network, incidents, resync)
                 : ordering.open(config.consensus(), log, network, config.onFatal())));
+        var verdict = new ArchiveVerdict(config, consensus.history());
+        if (verdict.provesALoss()) consensus.withdraw();
         if (trusted) consensus.vouch(false);
         if (cause instanceof Restart.SegmentsCopied copied && copied.promise() instanceof CatchUpPromise promise)
             consensus.resume(promise);
@@ -117,8 +121,9 @@ final class NodeRuntime implements AutoCloseable {
                 consensus::confirmed,
                 workers.failures(),
                 config.onFatal()));
+        BooleanSupplier isUndisputed = () -> healing.isAgreed() && verdict.allowsServing();
         Readiness readiness =
-                new Readiness(consensus::confirmed, healing::isAgreed, consensus::entriesBehind, applied, indexed);
+                new Readiness(consensus::confirmed, isUndisputed, consensus::entriesBehind, applied, indexed);
         state = new LocalState(log, applied, indexer, indexed, readiness);
 
         ReadIndex readIndex = new ReadIndex(config.id(), consensus, network, applied, workers.deadlines());
@@ -138,9 +143,14 @@ final class NodeRuntime implements AutoCloseable {
                 ? () -> false
                 : own(new FileService(config.folder(), state, consensus, network, config.onFatal()))::isGivingSegments;
         DiskUpkeep disk = own(new DiskUpkeep(config, state, consensus, beingCopied));
-        Archiver archiver = archiving == null || archive == null || follows
+        Runnable onNewVerdict = () -> restart.accept(new Restart.NewVerdict());
+        LossGuard guard = follows
                 ? null
-                : own(new Archiver(config, archiving, archive, state, consensus, readIndex));
+                : own(new LossGuard(
+                        config, verdict, log, consensus, network, readIndex, healing::isAgreed, onNewVerdict));
+        Archiver archiver = archiving == null || archive == null || guard == null
+                ? null
+                : own(new Archiver(config, archiving, archive, state, consensus, guard));
         FileCatchUp fileCatchUp = own(new FileCatchUp(
                 config,
                 state,
@@ -170,6 +180,7 @@ final class NodeRuntime implements AutoCloseable {
                         CatchUpGauge.of(state, readIndex),
                         fileCatchUp,
                         archiver == null ? null : archiver.health(),
+                        verdict,
                         disk,
                         clock,
                         clockSkew),
@@ -182,6 +193,7 @@ final class NodeRuntime implements AutoCloseable {
         if (!follows) clock.start();
         healing.watch(consensus, indexer);
         fileCatchUp.start();
+        if (guard != null) guard.start();
         if (archiver != null) archiver.start();
         disk.start();
     }

@@ -24,5 +24,8 @@ sealed interface Restart {
         }
     }
 
+    /** The archive has proved a loss, or that loss has been made good. Whether a voter counts is settled as it starts. */
+    record NewVerdict() implements Restart {}
+
     record NewHistory(HistoryChange change) implements Restart {}
 }

@@ -8,6 +8,7 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.archive.ArchiveHealth;
+import io.kestrel.node.archive.ArchiveVerdict;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.copy.FileCatchUp;
@@ -38,6 +39,7 @@ record StatusReport(
         CatchUpGauge catchUp,
         FileCatchUp fileCatchUp,
         @Nullable ArchiveHealth archive,
+        ArchiveVerdict verdict,
         DiskUpkeep disk,
         ClusterClock clock,
         ClockSkewMonitor clockSkew) {
@@ -66,8 +68,10 @@ record StatusReport(
     }
 
     private @Nullable String waitingFor(boolean ready) {
+        if (verdict.provesALoss()) return verdict.waitingFor();
         if (consensus.waitingFor() instanceof String reason) return reason;
         if (healing.waitingFor() instanceof String reason) return reason;
+        if (verdict.waitingFor() instanceof String reason) return reason;
         if (!ready) return "it is indexing its log.";
         return state.log().hasRoom() ? null : "its disk is full; free some space, and it carries on by itself";
     }

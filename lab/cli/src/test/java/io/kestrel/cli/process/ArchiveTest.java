@@ -2,7 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.archive.store.ObjectStore;
@@ -15,6 +14,8 @@ import io.kestrel.lab.bucket.FaultyBucket.Trouble;
 import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,11 +24,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The cluster keeps its archive current, and says so when it cannot. */
 class ArchiveTest extends ArchiveFixture {
+    private long committedEvents = 1;
+
     @Test
     void aRealS3ServerGivesRangesAndPagesAndRefusesWhatIsWrong() throws IOException {
         S3Server s3 = closedAfterwards(new S3Server(dir.resolve("s3")));
@@ -107,13 +111,11 @@ class ArchiveTest extends ArchiveFixture {
         FaultyBucket bucket = faultyBucket();
         bucket.suffer(Trouble.FAILS, 100);
         start(archivingTo(bucket.location(), options(3)));
-        LocalNode leader = cluster.leader();
-        at(leader).settle(sale("A1", "ada"));
-        long entries = lastIndexOf(leader);
-        cluster.allBut(leader).forEach(LocalNode::pause);
-        assertThat(at(leader).handle().append(sale("A2", "bo"), BRIEFLY).join())
-                .isNotInstanceOf(AppendResult.Committed.class);
-        assumeTrue(lastIndexOf(leader) > entries, "the leader had stepped down before the append reached it");
+        await("a leader to be left alone with an append that cannot commit", this::strandAnAppend);
+        LocalNode leader = cluster.nodes().stream()
+                .filter(node -> !node.isPaused())
+                .findFirst()
+                .orElseThrow();
 
         bucket.heal();
         await(
@@ -123,8 +125,8 @@ class ArchiveTest extends ArchiveFixture {
 
         assertThat(restore(bucket.location(), "restored", "--nodes", "1")
                         .get("head")
-                        .asInt())
-                .isEqualTo(1);
+                        .asLong())
+                .isEqualTo(committedEvents);
     }
 
     @Test
@@ -143,10 +145,32 @@ class ArchiveTest extends ArchiveFixture {
         node.wipe();
         Folders.copy(snapshot, node.dataDir());
         node.start();
-        node.awaitReady();
-        committed(client().append(sale("A1", "ada")));
 
-        awaitWarning(node, "It reaches position 2000, but this cluster only");
+        NodeStatus stopped = node.await(
+                "its verdict", status -> String.valueOf(status.waitingFor()).contains("up to position 2000"));
+        assertThat(stopped.ready()).isFalse();
+        assertThat(stopped.head().value()).isZero();
+    }
+
+    @Test
+    void anArchiveThatVanishesFromAnIdleClusterIsMissed() throws IOException {
+        Path place = archiveFolder();
+        start(archivingTo(place.toString(), options(1)));
+        LocalNode node = cluster.leader();
+        fill(10_000);
+        awaitArchived();
+        await("a checkpoint", () -> newestCheckpoint(place.toString()) > 0);
+
+        Files.move(place, dir.resolve("share"));
+        Files.createDirectories(place);
+
+        awaitWarning(node, "was there, and is gone");
+        assertThat(archiveAt(node, "position")).isEqualTo("0");
+        assertThat(archiveAt(node, "lagMs")).isNotEqualTo("0");
+        assertThat(archiveAt(node, "uploads")).isEqualTo("false");
+        CommandRun.of("backup", place.toString(), "--check").endedWith(ExitCode.FAILED);
+        CommandRun.of("restore", place.toString(), "--data", dir.resolve("new").toString())
+                .endedWith(ExitCode.FAILED);
     }
 
     @Test
@@ -186,6 +210,27 @@ class ArchiveTest extends ArchiveFixture {
                         .get("head")
                         .asInt())
                 .isEqualTo(300);
+    }
+
+    /**
+     * A leader soon steps down without its followers, perhaps before the append reaches it. That is then undone, for another try.
+     */
+    private boolean strandAnAppend() {
+        LocalNode leader = cluster.leader();
+        at(leader).settle(sale("A1", "ada"));
+        long entries = lastIndexOf(leader);
+        String key = UUID.randomUUID().toString();
+        cluster.allBut(leader).forEach(LocalNode::pause);
+        AppendResult answer = at(leader)
+                .handle()
+                .append(sale(key, "bo").withKey(key), BRIEFLY)
+                .join();
+        assertThat(answer).isNotInstanceOf(AppendResult.Committed.class);
+        if (answer instanceof AppendResult.Unknown && lastIndexOf(leader) > entries) return true;
+        cluster.allBut(leader).forEach(LocalNode::resume);
+        client().abandon(key);
+        committedEvents = client().count(Query.ALL);
+        return false;
     }
 
     private static long lastIndexOf(LocalNode node) {

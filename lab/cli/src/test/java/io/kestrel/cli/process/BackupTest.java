@@ -195,6 +195,23 @@ class BackupTest extends SecureProcessTest {
     }
 
     @Test
+    void aRunThatWasCutOffBeforeItsLastStepIsRefusedUntilAnotherFinishes() throws IOException {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        backUp();
+        for (Path mark : ArchiveFixture.filesIn(Path.of(backup()), "/ends/0")) Files.delete(mark);
+        String target = dir.resolve("target").toString();
+
+        for (CommandRun run : List.of(
+                CommandRun.of("backup", backup(), "--check"), CommandRun.of("restore", backup(), "--data", target)))
+            assertThat(run.endedWith(ExitCode.FAILED).err()).contains("unfinished", "--through 1");
+        CommandRun.of("restore", backup(), "--data", target, "--through", "1").succeeded();
+
+        backUp();
+        CommandRun.of("backup", backup(), "--check").succeeded();
+    }
+
+    @Test
     void onlyAnAdminMayTakeABackup() {
         startSecure(1);
         committed(clientWith(() -> secrets().secret(Grant.APPEND)).append(sale("A1", "ada")));

@@ -104,6 +104,7 @@ public final class BackupCommand implements Runnable {
     }
 
     private void checkOnly(Archive archive) throws IOException {
+        archive.requireFinished();
         ChainHead head = checkLog(archive, ArchiveReader.START);
         job.again("checking the newest index checkpoint");
         archive.indexes().checkNewest();
@@ -135,7 +136,7 @@ public final class BackupCommand implements Runnable {
     }
 
     private void fetch(BatchSource source, BatchAppender appender, long target) throws IOException {
-        long had = appender.head().position();
+        long had = appender.lastStored().chain().position();
         if (target < had) {
             throw new CommandFailure(
                     ExitCode.FAILED,

@@ -125,6 +125,7 @@ public final class RestoreCommand implements Runnable {
     }
 
     private Filling fromArchive(Archive archive) throws IOException {
+        if (point() instanceof RestorePoint.All) archive.requireFinished();
         job.begin(
                 "listing",
                 Objects.requireNonNullElse(

@@ -106,10 +106,13 @@ public final class NodeHttp {
         }
     }
 
-    /** One of the node's Prometheus samples, by its name and labels. Empty if the node does not tell. */
+    /**
+     * One of the node's Prometheus samples, by its name and labels. Empty if the node does not tell. The first scrape loads the
+     * library, so it gets the time of any other call, and not that of a probe.
+     */
     public OptionalDouble metric(String sample) {
         try {
-            return send(request("/metrics").timeout(STATUS_TIMEOUT))
+            return send(request("/metrics").timeout(CALL_TIMEOUT))
                     .body()
                     .lines()
                     .filter(line -> line.startsWith(sample + " "))

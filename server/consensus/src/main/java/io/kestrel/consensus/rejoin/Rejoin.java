@@ -39,6 +39,8 @@ public final class Rejoin<R> {
     private volatile @Nullable Campaign<R> campaign;
     private volatile long ownBarrierIndex = NO_BARRIER;
 
+    private volatile boolean withdrawn;
+
     /** @param incarnation with a boot id that no process has had before (rule 1) */
     public Rejoin(String id, Incarnation incarnation, Quorum quorum) {
         this.id = id;
@@ -56,7 +58,13 @@ public final class Rejoin<R> {
 
     /** A process's standing only ever rises, unless it finds that its seal had expired. */
     public synchronized void raiseTo(Standing standing) {
-        if (standing.compareTo(standing()) > 0) incarnation = incarnation.withStanding(standing);
+        if (!withdrawn && standing.compareTo(standing()) > 0) incarnation = incarnation.withStanding(standing);
+    }
+
+    /** Before anyone has heard of this process. It has lost data, and stays so. */
+    public synchronized void withdraw() {
+        withdrawn = true;
+        incarnation = incarnation.withStanding(Standing.LOST_DATA);
     }
 
     /** Rule 6: the disk is no older than the seal that this machine kept. */
@@ -200,6 +208,6 @@ public final class Rejoin<R> {
 
     /** Rule 5. The barrier must be on disk too, or a restart now would leave an old disk that passed for a whole one. */
     public boolean isDueConfirmation(long durableIndex) {
-        return standing() != Standing.CONFIRMED && durableIndex >= ownBarrierIndex;
+        return !withdrawn && standing() != Standing.CONFIRMED && durableIndex >= ownBarrierIndex;
     }
 }

@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
 /** Makes a {@link CompressedFile}. */
 public final class CompressedFileWriter {
     /** The journal's entry on the archive has the sizes and levels that were tried. */
-    static final int BLOCK_BYTES = 16 << 10;
+    public static final int BLOCK_BYTES = 16 << 10;
 
     private static final int LEVEL = 1;
     private static final int BLOCKS_PER_READ = 16;

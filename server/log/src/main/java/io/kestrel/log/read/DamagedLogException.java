@@ -6,7 +6,7 @@ import java.nio.file.Path;
 public final class DamagedLogException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    DamagedLogException(Path file, String what) {
+    public DamagedLogException(Path file, String what) {
         super(file + " is damaged: " + what);
     }
 }

@@ -2,8 +2,6 @@ package io.kestrel.node.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kestrel.archive.Archive;
-import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
@@ -14,7 +12,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells an archive that has vanished from one that has yet to begin. A share that is not mounted looks like an empty folder, and
@@ -32,29 +32,31 @@ final class ArchivePresence {
         this.location = location;
     }
 
-    /** This is all that protects a voter which has never seen the archive. */
-    void requireFolder() {
-        if (location instanceof ArchiveLocation.Folder(Path folder) && !Files.isDirectory(folder))
-            throw new ArchiveException("There is no such folder. Mount it, or create it if the archive is new.");
+    /** Null if there is none. This is all that protects a voter which has never seen the archive. */
+    @Nullable
+    String objectionToTheFolder() {
+        return location instanceof ArchiveLocation.Folder(Path folder) && !Files.isDirectory(folder)
+                ? "There is no such folder. Mount it, or create it if the archive is new."
+                : null;
     }
 
     /**
-     * An archive that lacks only its first segment has no end either, and is to be mended. It still has the mark of its end, which
-     * is why that mark is what counts.
+     * Null unless this voter has seen the archive there, and it is gone. An archive that lacks only its first segment has no end
+     * either, and is to be mended. It still has the mark of its end, which is why that mark is what counts.
      *
      * @param end what a listing has just found
-     * @throws ArchiveException if this voter has seen the archive there, and it is gone
      */
-    void require(Archive archive, Fingerprint end) throws IOException {
-        byte[] sighting = (archive.history() + " " + location + "\n").getBytes(UTF_8);
+    @Nullable
+    String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
+        byte[] sighting = (history + " " + location + "\n").getBytes(UTF_8);
         boolean seenBefore = Files.exists(note) && Arrays.equals(Files.readAllBytes(note), sighting);
-        if (seenBefore && end.index() == 0 && archive.log().markedEnd() == 0) {
-            throw new ArchiveException(
-                    ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
-                                    + "choose another folder or prefix, or delete %s to begin it again.")
-                            .formatted(note));
+        if (seenBefore && end.index() == 0 && markedIndex == 0) {
+            return ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
+                            + "choose another folder or prefix, or delete %s to begin it again.")
+                    .formatted(note);
         }
-        if (!seenBefore && archive.log().markedEnd() > 0) Disk.unlessFull(() -> save(sighting));
+        if (!seenBefore && markedIndex > 0) Disk.unlessFull(() -> save(sighting));
+        return null;
     }
 
     /** A note that a crash has torn matches nothing, and is written again. */

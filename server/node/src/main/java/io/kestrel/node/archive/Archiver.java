@@ -1,31 +1,28 @@
 package io.kestrel.node.archive;
 
 import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.ArchivedSegment;
-import io.kestrel.archive.CommittedEntries;
+import io.kestrel.archive.ForkedArchiveException;
 import io.kestrel.archive.LogUploader;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
-import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.batch.LogEntry;
-import io.kestrel.node.api.Caller;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
-import io.kestrel.node.read.FreshHead;
-import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +36,17 @@ public final class Archiver implements AutoCloseable {
     /** Enough for a read of the log to end. A call to the archive is not waited for, and does no harm if it ends later. */
     static final Duration TIME_TO_STOP = Duration.ofMillis(100);
 
-    private static final Duration TIME_FOR_A_FRESH_HEAD = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_FIRST_LOOKS = Duration.ofMillis(50);
+
+    /** @param reached the entry up to which the archive has no gap */
+    private record Sighting(Fingerprint reached, ArchiveEnd end) {}
 
     private final NodeConfig config;
     private final ArchiveOptions options;
     private final ObjectStore store;
     private final LocalState state;
     private final Consensus consensus;
-    private final ReadIndex readIndex;
+    private final LossGuard guard;
     private final ArchiveHealth health;
     private final ArchivePresence presence;
     private final UploadDuty duty;
@@ -59,8 +59,6 @@ public final class Archiver implements AutoCloseable {
 
     private @Nullable LogUploader uploader;
     private long listedAllNanos;
-    /** Null unless the last turn ended well. */
-    private @Nullable Fingerprint end;
 
     public Archiver(
             NodeConfig config,
@@ -68,13 +66,13 @@ public final class Archiver implements AutoCloseable {
             ObjectStore store,
             LocalState state,
             Consensus consensus,
-            ReadIndex readIndex) {
+            LossGuard guard) {
         this.config = config;
         this.options = options;
         this.store = store;
         this.state = state;
         this.consensus = consensus;
-        this.readIndex = readIndex;
+        this.guard = guard;
         health = new ArchiveHealth(options, config.clock(), state.applied()::head);
         presence = new ArchivePresence(config.folder(), options.location(), config.onFatal());
         duty = new UploadDuty(options.interval());
@@ -101,22 +99,39 @@ public final class Archiver implements AutoCloseable {
     private long turn() {
         long intervalNanos = options.interval().toNanos();
         long startNanos = System.nanoTime();
+        if (guard.awaitsFirstLook()) return takeFirstLook();
         // A node that is not ready may hold entries that the others have not confirmed as the cluster's.
         if (!state.readiness().isReady() || !(consensus.history() instanceof UUID history)) {
             health.setUploads(false);
             return intervalNanos / 10;
         }
         try {
-            presence.requireFolder();
+            if (presence.objectionToTheFolder() instanceof String objection) throw vanished(objection);
             catchUp(uploaderFor(history));
             health.onSuccess(ArchiveHealth.Part.LOG);
         } catch (IOException | RuntimeException failure) {
-            end = null;
+            if (failure instanceof ForkedArchiveException fork) guard.onListed(new ArchiveEnd(fork.archived(), 0));
             health.setUploads(false);
             if (state.readiness().isReady()) health.onFailure(ArchiveHealth.Part.LOG, failure);
             return intervalNanos;
         }
         return Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - startNanos));
+    }
+
+    /** The node serves nothing until this is done, so it only looks at the end, and does not wait for the node to catch up. */
+    private long takeFirstLook() {
+        if (!(consensus.history() instanceof UUID history)) return BETWEEN_FIRST_LOOKS.toNanos();
+        try {
+            guard.onListed(Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO)
+                    .log()
+                    .end());
+        } catch (AccessDeniedException | RuntimeException _) {
+            // The next turn meets it again, and reports it.
+            guard.onNothingToCompare();
+        } catch (IOException _) {
+            return BETWEEN_FIRST_LOOKS.toNanos();
+        }
+        return Loop.AGAIN;
     }
 
     private LogUploader uploaderFor(UUID history) throws IOException {
@@ -127,95 +142,81 @@ public final class Archiver implements AutoCloseable {
                 && age < INTERVALS_PER_FULL_LISTING * options.interval().toNanos()) return uploader;
         archive = null;
         uploader = null;
-        end = null;
         Archive found = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
         archive = found;
         listedAllNanos = System.nanoTime();
         uploader = new LogUploader(
-                found.log(), new Committed(), config.size().log().segmentBytes());
+                found.log(),
+                new CommittedLog(state.log(), consensus, this::requireWanted),
+                config.size().log().segmentBytes());
         return uploader;
     }
 
-    /** Uploads what was committed when it began, if that falls to this voter. With nothing new, it does not even list. */
+    /**
+     * Uploads what was committed when it began, if that falls to this voter. It lists even if there is nothing new, since the
+     * archive may vanish at any time.
+     */
     private void catchUp(LogUploader log) throws IOException {
         long committed = consensus.durableIndex();
-        Fingerprint reached = end == null || end.index() < committed ? findEnd(log) : end;
-        long found = reached.index();
+        Sighting seen = look(log);
+        // Either this voter lags, or the cluster has lost entries. In both cases it has nothing to add.
+        if (isAhead(seen)) guard.onListed(seen.end());
         while (true) {
-            report(reached.chain());
             int rank = UploadDuty.rankOf(config.id(), consensus.members(), consensus.leader());
-            health.setUploads(duty.isMine(rank, reached.index(), committed, System.nanoTime()));
-            if (!health.uploads() || reached.index() >= committed) break;
+            health.setUploads(duty.isMine(rank, seen.reached().index(), committed, System.nanoTime()));
+            if (!health.uploads() || isAhead(seen) || seen.reached().index() >= committed) break;
+            report(seen.reached().chain());
             ArchivedSegment stored = log.uploadNext(committed);
             duty.onUploaded(stored.last().index());
-            Fingerprint listed = findEnd(log);
-            if (listed.index() < stored.last().index())
+            seen = look(log);
+            if (seen.reached().index() < stored.last().index())
                 throw new IOException("it does not list a segment that it has just accepted");
-            reached = listed;
         }
-        if (reached.index() > found) {
+        // Before the lag is shown as 0, since an archive with no mark is not restored unasked.
+        if (health.uploads()
+                && !isAhead(seen)
+                && seen.reached().index() > seen.end().markedIndex()) {
             log.markEnd();
-            presence.require(Objects.requireNonNull(archive), reached);
+            if (seen.end().markedIndex() == 0) seen = look(log);
         }
-        if (reached.index() > consensus.durableIndex()) requireNotAheadOfTheCluster(reached.chain());
-        end = reached;
+        report(seen.reached().chain());
     }
 
-    private Fingerprint findEnd(LogUploader log) throws IOException {
-        Fingerprint found = log.findEnd();
-        presence.require(Objects.requireNonNull(archive), found);
-        return found;
+    /** @throws ArchiveException if the archive has vanished */
+    private Sighting look(LogUploader log) throws IOException {
+        Archive known = Objects.requireNonNull(archive);
+        Fingerprint reached = log.findEnd();
+        long marked = known.log().markedEnd();
+        // It may have vanished between the two listings, and a mark in the empty place would pass for the archive.
+        if (marked == 0 && reached.index() > 0) reached = log.findEnd();
+        if (presence.objectionTo(known.history(), reached, marked) instanceof String objection)
+            throw vanished(objection);
+        return new Sighting(reached, new ArchiveEnd(log.lastListed(), marked));
     }
 
-    /**
-     * An archive that is ahead of this voter usually means that the voter lags. If it is ahead of a fresh head too, the cluster has
-     * lost its end, and the archive would pass for current while nothing new went into it.
-     */
-    private void requireNotAheadOfTheCluster(ChainHead archived) {
-        long head = readIndex
-                .get(Caller.within(0, TIME_FOR_A_FRESH_HEAD))
-                .thenApply(FreshHead::position)
-                .exceptionally(_ -> Long.MAX_VALUE)
-                .completeOnTimeout(Long.MAX_VALUE, TIME_FOR_A_FRESH_HEAD.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        if (archived.position() <= head) return;
-        throw new ArchiveException(
-                ("It reaches position %d, but this cluster only %d. The cluster has lost data that the archive still has. "
-                                + "Restore from it, or keep it and choose another folder or prefix.")
-                        .formatted(archived.position(), head));
+    private boolean isAhead(Sighting seen) {
+        return seen.end().index() > consensus.durableIndex();
+    }
+
+    private ArchiveException vanished(String objection) {
+        report(ChainHead.EMPTY);
+        return new ArchiveException(objection);
     }
 
     private void report(ChainHead archived) {
         requireWanted();
-        if (new AppliedBatches(state.applied(), archived).next() instanceof Batch next)
-            health.onBehind(archived, next.timestampMillis());
-        else health.onCurrent(archived);
+        try {
+            if (new AppliedBatches(state.applied(), archived).next() instanceof Batch next)
+                health.onBehind(archived, next.timestampMillis());
+            else health.onCurrent(archived);
+        } catch (DamagedLogException _) {
+            // Its repair may be waiting for the next upload.
+            health.onBehind(archived, archived.timestampMillis());
+        }
     }
 
     private void requireWanted() {
         if (closed) throw new CancellationException("this node is stopping");
         if (!state.readiness().isReady()) throw new CancellationException("this node is not ready");
-    }
-
-    private final class Committed implements CommittedEntries {
-        @Override
-        public long lastIndex() {
-            return consensus.durableIndex();
-        }
-
-        @Override
-        public Fingerprint fingerprintAt(long index) {
-            return log().fingerprintAt(index);
-        }
-
-        @Override
-        public LogEntry entry(long index) {
-            return log().provenEntry(index);
-        }
-
-        private SegmentLog log() {
-            requireWanted();
-            return state.log();
-        }
     }
 }

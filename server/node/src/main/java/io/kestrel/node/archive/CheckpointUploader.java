@@ -74,7 +74,8 @@ final class CheckpointUploader implements AutoCloseable {
             if (health.uploads()
                     && archive.get() instanceof Archive open
                     && state.indexer().index() instanceof EventIndex index
-                    && isDue(open.indexes().list(), index)) upload(index, open.indexes());
+                    && isDue(open.indexes().list(), index)
+                    && hasLog(open)) upload(index, open);
             health.onSuccess(ArchiveHealth.Part.INDEX);
         } catch (IOException | RuntimeException failure) {
             if (state.readiness().isReady()) health.onFailure(ArchiveHealth.Part.INDEX, failure);
@@ -91,7 +92,13 @@ final class CheckpointUploader implements AutoCloseable {
                 && ageMillis >= options.checkpointInterval().toMillis();
     }
 
-    private void upload(EventIndex index, ArchivedIndexes indexes) throws IOException {
+    /** An archive that has vanished has no checkpoint either, so one would be due at once, and go into the empty place. */
+    private static boolean hasLog(Archive archive) throws IOException {
+        return archive.log().markedEnd() > 0;
+    }
+
+    private void upload(EventIndex index, Archive open) throws IOException {
+        ArchivedIndexes indexes = open.indexes();
         Set<ArchivedIndex.File> stored = indexes.storedFrom(config.id());
         requireWanted(index);
         // A name of its own, since this thread may outlast its runtime.
@@ -101,8 +108,11 @@ final class CheckpointUploader implements AutoCloseable {
             List<ArchivedIndex.File> files = filesIn(folder);
             for (ArchivedIndex.File file : files) {
                 requireWanted(index);
-                if (!stored.contains(file)) put(folder, file, index, indexes);
+                if (stored.contains(file)) continue;
+                if (!hasLog(open)) return;
+                put(folder, file, index, indexes);
             }
+            if (!hasLog(open)) return;
             indexes.publish(new ArchivedIndex(end, config.clock().millis(), config.id()), files);
         } finally {
             Disk.deleteTree(folder);

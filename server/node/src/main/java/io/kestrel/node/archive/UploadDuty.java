@@ -2,21 +2,32 @@ package io.kestrel.node.archive;
 
 import io.kestrel.model.Member;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this voter uploads, from what it sees in the archive alone. The first follower by id does. Each other voter
- * stands in if the archive falls behind and does not move, the later in that order the later, and stops when another moves it.
- * So it does not matter why a voter fails to upload. Two that upload at once only waste work.
+ * stands in once the archive's lag is too old, the later in that order the later, and stops when another moves it and the lag is
+ * short. So it does not matter why a voter fails to upload, or whether it only falls behind. Two that upload at once only waste work.
  */
 final class UploadDuty {
     private static final int INTERVALS_PER_RANK = 3;
 
+    /** More than a voter takes before it is its turn. */
+    private static final int MOST_LOOKS = 256;
+
+    /** What this voter had committed at that time. */
+    private record Look(long committedIndex, long nanos) {}
+
     private final long takeOverDelayNanos;
+    /** Those that the archive has yet to reach, oldest first. */
+    private final Deque<Look> unmet = new ArrayDeque<>();
+
     private long knownEnd = -1;
-    private long stuckSinceNanos;
+    private long completeAsOfNanos;
     private boolean standsIn;
 
     UploadDuty(Duration interval) {
@@ -35,10 +46,15 @@ final class UploadDuty {
     }
 
     boolean isMine(int rank, long archivedIndex, long committedIndex, long nowNanos) {
+        if (knownEnd < 0) completeAsOfNanos = nowNanos;
+        if (unmet.size() == MOST_LOOKS) unmet.removeLast();
+        unmet.addLast(new Look(committedIndex, nowNanos));
+        while (unmet.peekFirst() instanceof Look oldest && oldest.committedIndex() <= archivedIndex)
+            completeAsOfNanos = unmet.removeFirst().nanos();
+
         if (archivedIndex > knownEnd) standsIn = false;
-        if (archivedIndex > knownEnd || archivedIndex >= committedIndex) stuckSinceNanos = nowNanos;
         knownEnd = archivedIndex;
-        if (rank > 0 && nowNanos - stuckSinceNanos >= rank * takeOverDelayNanos) standsIn = true;
+        if (rank > 0 && nowNanos - completeAsOfNanos >= rank * takeOverDelayNanos) standsIn = true;
         return rank == 0 || (rank > 0 && standsIn);
     }
 

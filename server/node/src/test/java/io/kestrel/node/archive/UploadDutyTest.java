@@ -33,4 +33,19 @@ class UploadDutyTest {
         assertThat(duty.isMine(1, 20, 30, 104)).isTrue();
         assertThat(duty.isMine(1, 25, 30, 105)).isFalse();
     }
+
+    @Test
+    void aVoterStandsInForOneThatMovesTheArchiveButFallsBehind() {
+        for (long now = 0; now < 3; now++)
+            assertThat(duty.isMine(1, now, 10 * now, now)).isFalse();
+
+        assertThat(duty.isMine(1, 3, 30, 3)).isTrue();
+        assertThat(duty.isMine(1, 4, 40, 4)).isTrue();
+    }
+
+    @Test
+    void noVoterStandsInForOneThatKeepsPaceThoughTheArchiveIsNeverCurrent() {
+        for (long now = 0; now < 1_000; now++)
+            assertThat(duty.isMine(1, 10 * now, 10 * now + 15, now)).isFalse();
+    }
 }

@@ -1,0 +1,108 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Rule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Every disk goes back to a snapshot, and only the archive knows what came after it. */
+class BehindTheArchiveTest extends ArchiveFixture {
+    @Test
+    void aVoterThatHasLostOnlyARuleAndAClosedKeyServesNothingUntilTheLossIsAccepted() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1)));
+        LocalNode node = cluster.leader();
+        UUID old = node.awaitReady().history();
+        takeSnapshots();
+        client().admin().setRule(Rule.onPrefix("stop", "seat:", 0, "SeatSold"));
+        client().abandon("order-1");
+        awaitArchived();
+        rollBack();
+        List<Path> archived = filesIn(archiveFolder(), "");
+
+        cluster.startAll();
+        node.await("the verdict", status -> {
+            assertThat(status.ready()).as("ready at any time").isFalse();
+            return namesTheLoss(status);
+        });
+        node.await("its withdrawal", BehindTheArchiveTest::hasWithdrawn);
+        assertThat(at(node).tryOnce(sale("A1", "bo").withKey("order-1"))).matches(answer -> !Direct.isFinal(answer));
+
+        node.kill();
+        Path away = Files.move(archiveFolder(), dir.resolve("away"));
+        node.start();
+        node.await("the verdict to be remembered", BehindTheArchiveTest::hasWithdrawn);
+        Files.move(away, dir.resolve("archive"));
+
+        kestrel("member", "vouch", node.id(), "--accept-loss").succeeded();
+        assertThat(node.awaitReady().history()).isNotEqualTo(old);
+        committed(client().append(sale("A1", "bo")));
+        awaitWarning(node, "is a backup of history " + old);
+        assertThat(filesIn(archiveFolder(), "")).containsExactlyInAnyOrderElementsOf(archived);
+    }
+
+    @Test
+    void theOnlyVoterThatReachesTheArchiveStopsAClusterThatHasGoneOn() {
+        start(3);
+        LocalNode witness = cluster.node("n3");
+        witness.reconfigure(
+                spec -> spec.plusArguments("--archive", archiveFolder().toString(), "--archive-interval-ms", "200"));
+        takeSnapshots();
+        committed(client().append(sale("A1", "ada")));
+        await("the sale to be archived", () -> archiveAt(witness, "position").equals("1"));
+        rollBack();
+
+        for (LocalNode node : cluster.allBut(witness)) node.start();
+        for (LocalNode node : cluster.allBut(witness)) {
+            node.await("its history", status -> status.history() != null);
+            CommandRun.of("member", "vouch", "--connect", node.spec().grpc()).succeeded();
+        }
+        fill(2_000);
+        witness.start();
+
+        for (LocalNode node : cluster.nodes()) {
+            node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+            assertThat(at(node).tryOnce(sale("A1", "bo"))).matches(answer -> !Direct.isFinal(answer));
+        }
+        assertThat(restore(archiveFolder().toString(), "restored", "--nodes", "1")
+                        .get("head")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    private static boolean namesTheLoss(NodeStatus status) {
+        return String.valueOf(status.waitingFor()).contains("its archive shows that this cluster has lost");
+    }
+
+    private static boolean hasWithdrawn(NodeStatus status) {
+        return namesTheLoss(status)
+                && !status.ready()
+                && "lost_data".equals(status.details().get("standing"));
+    }
+
+    private void takeSnapshots() {
+        cluster.stopAll();
+        cluster.nodes().forEach(node -> Folders.copy(node.dataDir(), snapshotOf(node)));
+        cluster.startAll();
+        cluster.awaitReady();
+    }
+
+    private void rollBack() {
+        cluster.killAllAndLoseSeals();
+        for (LocalNode node : cluster.nodes()) {
+            node.wipe();
+            Folders.copy(snapshotOf(node), node.dataDir());
+        }
+    }
+
+    private Path snapshotOf(LocalNode node) {
+        return dir.resolve("snapshot-of-" + node.id());
+    }
+}

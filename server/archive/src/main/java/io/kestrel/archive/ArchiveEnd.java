@@ -1,0 +1,26 @@
+package io.kestrel.archive;
+
+import io.kestrel.log.batch.Fingerprint;
+import java.nio.ByteBuffer;
+
+/**
+ * How far an archive shows that its log once reached, whatever is missing on the way there.
+ *
+ * @param lastListed the end of its last segment
+ * @param markedIndex its mark of the end, or 0
+ */
+public record ArchiveEnd(Fingerprint lastListed, long markedIndex) {
+    public static final int BYTES = Fingerprint.BYTES + Long.BYTES;
+
+    public long index() {
+        return Math.max(lastListed.index(), markedIndex);
+    }
+
+    public ByteBuffer writeTo(ByteBuffer out) {
+        return lastListed.writeTo(out).putLong(markedIndex);
+    }
+
+    public static ArchiveEnd readFrom(ByteBuffer in) {
+        return new ArchiveEnd(Fingerprint.readFrom(in), in.getLong());
+    }
+}

@@ -1,0 +1,154 @@
+package io.kestrel.node.archive;
+
+import io.kestrel.archive.ArchiveEnd;
+import io.kestrel.archive.LogComparison;
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.model.Member;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.archive.LossJudge.Finding;
+import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.read.ReadIndex;
+import io.kestrel.node.work.Loop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a voter whose archive proves that the cluster has lost entries, before it gives their positions to others. The voter then
+ * shows its proof to the other voters, who may not reach the archive, and each judges it by its own log. It never calls the
+ * archive, so one that hangs holds up nothing here.
+ */
+public final class LossGuard implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LossGuard.class);
+    /** For so long a voter that starts waits for an archive that does not answer. The first call also loads the library. */
+    private static final Duration FIRST_LOOK_LIMIT = Duration.ofSeconds(10);
+
+    private static final Duration SOON = Duration.ofMillis(10);
+    private static final Duration BETWEEN_TELLINGS = Duration.ofMillis(500);
+
+    private final String self;
+    private final ArchiveVerdict verdict;
+    private final Consensus consensus;
+    private final PeerNetwork network;
+    private final BooleanSupplier chainAgreed;
+    private final Runnable restart;
+    private final LossJudge judge;
+    private final Loop loop;
+    private final boolean startedWithProof;
+    private final AtomicReference<@Nullable ArchiveEnd> listed = new AtomicReference<>();
+    private final AtomicReference<@Nullable ArchiveEnd> told = new AtomicReference<>();
+    private long withoutHistoryNanos = System.nanoTime();
+
+    /** @param restart asks for a new runtime, which votes or not by the verdict that it finds */
+    public LossGuard(
+            NodeConfig config,
+            ArchiveVerdict verdict,
+            SegmentLog log,
+            Consensus consensus,
+            PeerNetwork network,
+            ReadIndex readIndex,
+            BooleanSupplier chainAgreed,
+            Runnable restart) {
+        this.self = config.id();
+        this.verdict = verdict;
+        this.consensus = consensus;
+        this.network = network;
+        this.chainAgreed = chainAgreed;
+        this.restart = restart;
+        startedWithProof = verdict.provesALoss();
+        judge = new LossJudge(new LogComparison(new CommittedLog(log, consensus, () -> {})), consensus, readIndex);
+        loop = new Loop("loss-guard", this::turn, config.onFatal());
+    }
+
+    public void start() {
+        if (verdict.proof() instanceof ArchiveEnd proof)
+            LOG.error("{} is waiting: {}", self, ArchiveVerdict.describe(proof));
+        network.serve(PeerServices.ARCHIVE_END, this::onTold);
+        loop.start();
+    }
+
+    @Override
+    public void close() {
+        loop.closeWithin(Archiver.TIME_TO_STOP);
+    }
+
+    boolean awaitsFirstLook() {
+        return verdict.awaitsFirstLook() && listed.get() == null && !verdict.provesALoss();
+    }
+
+    /** This voter has listed the archive. */
+    void onListed(ArchiveEnd end) {
+        listed.set(end);
+        loop.signal();
+    }
+
+    /** What is in the archive's place can prove nothing about this history, and asking again will not help. */
+    void onNothingToCompare() {
+        verdict.endFirstLook();
+    }
+
+    private CompletableFuture<byte[]> onTold(byte[] request) {
+        var in = ByteBuffer.wrap(request);
+        if (request.length == LossNote.BYTES && new UUID(in.getLong(), in.getLong()).equals(consensus.history())) {
+            told.set(ArchiveEnd.readFrom(in));
+            loop.signal();
+        }
+        return CompletableFuture.completedFuture(new byte[0]);
+    }
+
+    private long turn() {
+        if (!(consensus.history() instanceof UUID history)) {
+            withoutHistoryNanos = System.nanoTime();
+            return verdict.awaitsFirstLook() ? SOON.toNanos() : Loop.UNTIL_SIGNALLED;
+        }
+        if (verdict.proof() instanceof ArchiveEnd proof) {
+            actOn(history, proof);
+            return BETWEEN_TELLINGS.toNanos();
+        }
+        // Until then, this log may hold entries that are not the cluster's, or lack some that are.
+        if (consensus.confirmed() && chainAgreed.getAsBoolean()) {
+            if (clears(listed, history)) verdict.endFirstLook();
+            if (!verdict.provesALoss()) clears(told, history);
+            if (verdict.provesALoss()) return Loop.AGAIN;
+        }
+        if (awaitsFirstLook() && System.nanoTime() - withoutHistoryNanos > FIRST_LOOK_LIMIT.toNanos()) {
+            LOG.warn("The archive does not answer, so {} goes on, and compares its log with it later.", self);
+            verdict.endFirstLook();
+        }
+        boolean isIdle = !verdict.awaitsFirstLook() && listed.get() == null && told.get() == null;
+        return isIdle ? Loop.UNTIL_SIGNALLED : SOON.toNanos();
+    }
+
+    /** Whether there was an end to judge, and it proves no loss. */
+    private boolean clears(AtomicReference<@Nullable ArchiveEnd> pending, UUID history) {
+        if (!(pending.get() instanceof ArchiveEnd end)) return false;
+        Finding finding = judge.judge(end);
+        if (finding == Finding.LOST) verdict.onLossProved(history, end);
+        if (finding != Finding.NO_PROOF) return false;
+        pending.compareAndSet(end, null);
+        return true;
+    }
+
+    private void actOn(UUID history, ArchiveEnd proof) {
+        for (Member voter : consensus.members()) {
+            if (voter.id().equals(self) || voter.peerAddress().isEmpty()) continue;
+            var _ = network.call(
+                    voter.peerAddress(), PeerServices.ARCHIVE_END, LossNote.encode(history, proof), BETWEEN_TELLINGS);
+        }
+        if (!startedWithProof) {
+            restart.run();
+        } else if (judge.isMadeGood(proof)) {
+            LOG.warn("{} has got back what the archive showed to be lost, and takes part again.", self);
+            verdict.onLossMadeGood();
+            restart.run();
+        }
+    }
+}

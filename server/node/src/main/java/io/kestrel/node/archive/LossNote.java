@@ -1,0 +1,69 @@
+package io.kestrel.node.archive;
+
+import io.kestrel.archive.ArchiveEnd;
+import io.kestrel.archive.ArchiveReader;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file {@code behind-archive}, in which a voter keeps the proof that its history has lost entries. The archive may be out of
+ * reach at the next start, or the setting changed.
+ */
+final class LossNote {
+    static final int BYTES = 2 * Long.BYTES + ArchiveEnd.BYTES;
+
+    private static final int FORMAT_VERSION = 1;
+    /** No log ever comes so far, so only a new history ends it. */
+    private static final ArchiveEnd UNREADABLE = new ArchiveEnd(ArchiveReader.START, Long.MAX_VALUE);
+
+    private final Path path;
+    private final CheckedFile file;
+
+    LossNote(Path dataFolder) {
+        path = dataFolder.toAbsolutePath().resolve("behind-archive");
+        file = new CheckedFile(path, FORMAT_VERSION);
+    }
+
+    /** Null unless a loss was proved in this very history. */
+    @Nullable
+    ArchiveEnd read(UUID history) {
+        try {
+            return file.read()
+                    .map(ByteBuffer::wrap)
+                    .filter(in -> new UUID(in.getLong(), in.getLong()).equals(history))
+                    .map(ArchiveEnd::readFrom)
+                    .orElse(null);
+        } catch (DamagedFileException _) {
+            write(history, UNREADABLE);
+            return UNREADABLE;
+        }
+    }
+
+    void write(UUID history, ArchiveEnd proof) {
+        file.write(encode(history, proof));
+    }
+
+    /** As it is stored, and as it is shown to the other voters. */
+    static byte[] encode(UUID history, ArchiveEnd proof) {
+        var out = ByteBuffer.allocate(BYTES)
+                .putLong(history.getMostSignificantBits())
+                .putLong(history.getLeastSignificantBits());
+        return proof.writeTo(out).array();
+    }
+
+    void remove() {
+        try {
+            if (Files.deleteIfExists(path)) Disk.syncOnce(() -> Disk.syncDirectory(path.resolveSibling(".")));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + path, e);
+        }
+    }
+}
