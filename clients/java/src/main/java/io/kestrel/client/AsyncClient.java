@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import java.util.Optional;
+import java.util.UUID;
 import static io.kestrel.client.flow.ConcurrencyLimit.OVERLOADED;
 
 import io.kestrel.client.decision.Decision;
@@ -106,6 +108,10 @@ public final class AsyncClient {
 
     public Position lastSeen() {
         return Position.of(route.lastSeen());
+    }
+
+    public Optional<UUID> history() {
+        return Optional.ofNullable(route.history());
     }
 
     public ClientStats stats() {

@@ -118,7 +118,7 @@ public final class KestrelClient implements AutoCloseable {
 
     /** The history that this client is pinned to, once a node has answered. Keep it with any position that you store. */
     public Optional<UUID> history() {
-        return Optional.ofNullable(route.history());
+        return async.history();
     }
 
     public ClientStats stats() {

@@ -1,6 +1,11 @@
 package io.kestrel.tickets;
 
+import java.util.UUID;
 import io.kestrel.model.Position;
 
-/** An order and the position of its latest step: its hold, its payment or its sale. */
-public record Booking(Order order, Position at) {}
+/**
+ * An order and the position of its latest step: its hold, its payment or its sale. {@link BoxOffice#booking} makes one.
+ *
+ * @param history to which the position belongs. After a restore, another fan's order may stand there.
+ */
+public record Booking(Order order, UUID history, Position at) {}

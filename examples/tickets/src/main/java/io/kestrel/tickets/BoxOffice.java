@@ -1,5 +1,12 @@
 package io.kestrel.tickets;
 
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.model.Causes;
+import io.kestrel.model.Read;
+import java.util.concurrent.CompletionException;
+import java.util.UUID;
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
@@ -30,6 +37,11 @@ public final class BoxOffice {
     private static final List<String> ALL_BUT_A_PURCHASE =
             List.of(TicketEvents.HELD, TicketEvents.RELEASED, TicketEvents.REFUNDED);
 
+    private static final Invalid OF_ANOTHER_HISTORY = new Invalid(
+            Invalid.Kind.OTHER_HISTORY,
+            "booking",
+            "is from before a restore, which may have lost it; look up the order's key, and make its booking again");
+
     private final AsyncClient client;
     private final Rules rules;
     private final Checks checks;
@@ -59,6 +71,11 @@ public final class BoxOffice {
     /** Takes the seats and the payment in one step. */
     public CompletableFuture<Outcome<Refusal>> sell(Order order) {
         return client.decide(take(order, TicketEvents.sold(order)));
+    }
+
+    /** What to keep of a step that has committed through this office, for the step after it. */
+    public Booking booking(Order order, Position last) {
+        return new Booking(order, client.history().orElseThrow(), last);
     }
 
     /** Conflicts if the hold has already been paid for or released. */
@@ -158,10 +175,19 @@ public final class BoxOffice {
      *
      * <p>While a booking has its seats, the next event on them can only be its own next step, so that step needs no read. The
      * condition begins just before the booking's own events, and so also fails if they are not the step that this one follows.
+     * That holds only in the booking's own history.
      *
      * @param forbidden every step but the ones that this may follow
      */
     private CompletableFuture<AppendResult> nextStep(Booking booking, List<Event> events, List<String> forbidden) {
+        Optional<UUID> history = client.history();
+        if (history.isEmpty()) {
+            // A client that no node has answered yet would append to any history.
+            return client.read(Read.of())
+                    .thenCompose(answered -> nextStep(booking, events, forbidden))
+                    .exceptionally(BoxOffice::unsent);
+        }
+        if (!history.get().equals(booking.history())) return CompletableFuture.completedFuture(OF_ANOTHER_HISTORY);
         Order order = booking.order();
         Query.Item[] seats = new Query.Item[order.seats().size()];
         for (int i = 0; i < seats.length; i++)
@@ -171,5 +197,12 @@ public final class BoxOffice {
                 ? newKey()
                 : order.key() + '/' + events.get(0).type();
         return client.append(new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), before)), key, false));
+    }
+
+    private static AppendResult unsent(Throwable failedRead) {
+        Throwable cause = Causes.unwrap(failedRead);
+        if (cause instanceof UnavailableException unavailable) return unavailable.asRefusal();
+        if (cause instanceof InvalidRequestException invalid) return invalid.answer();
+        throw new CompletionException(cause);
     }
 }

@@ -78,6 +78,8 @@ class TicketsOnAClusterTest {
                     .build());
         }
         client = SERVERS.get(0);
+        // Bookings take their history from this one, whichever server made the sale.
+        client.count(Query.ALL);
     }
 
     @AfterAll
@@ -103,7 +105,7 @@ class TicketsOnAClusterTest {
                             .join()))
                     .isEqualTo(Refusal.FAN_LIMIT);
 
-            Booking purchase = new Booking(order, ((Committed) office.pay(hold).join()).last());
+            Booking purchase = office.booking(order, ((Committed) office.pay(hold).join()).last());
             assertThat(office.release(hold).join()).isInstanceOf(Conflict.class);
             assertThat(map.awaitThrough(purchase.at(), PATIENCE)).isTrue();
             assertThat(map.stateOf("A2")).isEqualTo(SeatMap.State.SOLD);
@@ -130,9 +132,25 @@ class TicketsOnAClusterTest {
         assertThat(office.pay(sale).join()).isInstanceOf(Conflict.class);
         assertThat(office.release(sale).join()).isInstanceOf(Conflict.class);
 
-        Booking released = new Booking(unpaid, ((Committed) office.release(hold).join()).last());
+        Booking released = office.booking(unpaid, ((Committed) office.release(hold).join()).last());
         assertThat(office.release(released).join()).isInstanceOf(Conflict.class);
         assertThat(office.refund(released).join()).isInstanceOf(Conflict.class);
+    }
+
+    @Test
+    void aBookingOfAnotherHistoryTouchesNobodysSeat() {
+        BoxOffice office = new BoxOffice(client.async(), RULES);
+        Order bos = Order.of(fan(2), show, "A1");
+        Booking sale = booking(bos, office.sell(bos).join());
+        // Ada bought that seat at that position, in a history that a restore has given up.
+        Booking lost = new Booking(Order.of(fan(1), show, "A1"), UUID.randomUUID(), sale.at());
+
+        for (Booking booking : List.of(lost, sale)) {
+            try (KestrelClient restarted = KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build()) {
+                AppendResult refund = new BoxOffice(restarted.async(), RULES).refund(booking).join();
+                assertThat(refund).isInstanceOf(booking.equals(lost) ? AppendResult.Invalid.class : Committed.class);
+            }
+        }
     }
 
     @Test
@@ -330,7 +348,7 @@ class TicketsOnAClusterTest {
 
     private static Booking booking(Order order, Outcome<Refusal> outcome) {
         assertThat(outcome).isInstanceOf(Accepted.class);
-        return new Booking(order, ((Accepted<Refusal>) outcome).committed().last());
+        return new Booking(order, client.history().orElseThrow(), ((Accepted<Refusal>) outcome).committed().last());
     }
 
     private static Refusal refusal(Outcome<Refusal> outcome) {

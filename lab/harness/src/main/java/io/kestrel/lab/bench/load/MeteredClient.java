@@ -58,6 +58,11 @@ public final class MeteredClient {
         if (sale != null) office.sell(order).whenComplete(sale);
     }
 
+    /** For a step that has committed through this server. */
+    Booking booking(Order order, Position last) {
+        return office.booking(order, last);
+    }
+
     void release(Booking booking, long intendedNanos, Receipt receipt) {
         Pending release = begin(meter.begin(intendedNanos), Step.RELEASE, booking.order(), receipt);
         if (release != null) office.release(booking).whenComplete(release);

@@ -1,5 +1,7 @@
 package io.kestrel.lab.bench.load;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Step;
 import io.kestrel.model.Position;
@@ -134,6 +136,7 @@ final class Shoppers implements AutoCloseable {
         private Origin origin = Origin.PLANNED;
         private Step step = Step.HOLD;
         private Position lastStepAt = Position.START;
+        private @Nullable MeteredClient lastServer;
         private long nextDueNanos;
 
         Basket(String fan, Show show, int[] seats, Cohort cohort, Fate fate) {
@@ -147,14 +150,16 @@ final class Shoppers implements AutoCloseable {
 
         void hold(long intended, Origin why) {
             origin = why;
-            servers.any(random).hold(nextOrder(intended), intended, this);
+            lastServer = servers.any(random);
+            lastServer.hold(nextOrder(intended), intended, this);
         }
 
         /** Starts the next step. */
         @Override
         public void accept(long intended) {
-            var booking = new Booking(nextOrder(intended), lastStepAt);
+            var booking = Objects.requireNonNull(lastServer).booking(nextOrder(intended), lastStepAt);
             MeteredClient meteredClient = servers.any(random);
+            lastServer = meteredClient;
             step = step == Step.PAYMENT ? Step.REFUND : fate == Fate.RELEASED ? Step.RELEASE : Step.PAYMENT;
             switch (step) {
                 case RELEASE -> meteredClient.release(booking, intended, this);
