@@ -1,7 +1,5 @@
 package io.kestrel.client;
 
-import java.util.Optional;
-import java.util.UUID;
 import static io.kestrel.client.flow.ConcurrencyLimit.OVERLOADED;
 
 import io.kestrel.client.decision.Decision;
@@ -21,6 +19,8 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 

@@ -1,7 +1,7 @@
 package io.kestrel.tickets;
 
-import java.util.UUID;
 import io.kestrel.model.Position;
+import java.util.UUID;
 
 /**
  * An order and the position of its latest step: its hold, its payment or its sale. {@link BoxOffice#booking} makes one.

@@ -1,12 +1,5 @@
 package io.kestrel.tickets;
 
-import io.kestrel.model.AppendResult.Invalid;
-import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.UnavailableException;
-import io.kestrel.model.Causes;
-import io.kestrel.model.Read;
-import java.util.concurrent.CompletionException;
-import java.util.UUID;
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
@@ -15,18 +8,25 @@ import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Causes;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

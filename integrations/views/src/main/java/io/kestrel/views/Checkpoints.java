@@ -21,7 +21,7 @@ record Checkpoints(String view, int version) {
             WHERE view_name = ? AND view_version = ?""";
     private static final String ONE = " WHERE view_name = ? AND view_version = ? AND partition_number = ?";
 
-    /** @param history null until the partition is first claimed */
+    /** @param history null until the partition is first claimed, and never changed after that */
     record Row(
             int partition,
             Position position,
@@ -79,9 +79,9 @@ record Checkpoints(String view, int version) {
      * The last statement before the commit. It also fails if the handler has swallowed an error that doomed the transaction,
      * which PostgreSQL would otherwise roll back without a word.
      */
-    void advance(Sql sql, int partition, Position to, UUID history) throws SQLException {
-        String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, history_id = ?, failure = NULL" + ONE;
-        sql.update(text, to.value(), history.toString(), view, version, partition);
+    void advance(Sql sql, int partition, Position to) throws SQLException {
+        String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, failure = NULL" + ONE;
+        sql.update(text, to.value(), view, version, partition);
     }
 
     void recordFailure(Sql sql, int partition, String owner, String failure) throws SQLException {

@@ -1,10 +1,15 @@
 package io.kestrel.views;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import javax.sql.DataSource;
 
 /** The user's database, as one instance of one view uses it. A connection is borrowed for each piece of work. */
@@ -23,6 +28,11 @@ final class Database {
     private final Dialect dialect;
     private final String view;
     private final String instance;
+
+    /** Shared by each piece of work, and taken for the last. */
+    private final ReadWriteLock use = new ReentrantReadWriteLock();
+
+    private boolean ended;
 
     Database(DataSource source, String view, String instance) throws SQLException {
         this.source = source;
@@ -67,6 +77,18 @@ final class Database {
         }
     }
 
+    /** Runs {@code last} once no other work is under way, and refuses any after it. It gives up at the deadline. */
+    void end(long deadlineNanos, Work<?> last) throws Exception {
+        if (!use.writeLock().tryLock(deadlineNanos - System.nanoTime(), NANOSECONDS))
+            throw new TimeoutException("a transaction is still under way");
+        try {
+            autoCommitted(last);
+        } finally {
+            ended = true;
+            use.writeLock().unlock();
+        }
+    }
+
     private <T> T committing(Work<T> work) throws Exception {
         return borrowing(false, sql -> {
             T result = work.run(sql);
@@ -76,6 +98,16 @@ final class Database {
     }
 
     private <T> T borrowing(boolean autoCommit, Work<T> work) throws Exception {
+        use.readLock().lock();
+        try {
+            if (ended) throw new BlockedException("the view is closed");
+            return onAConnection(autoCommit, work);
+        } finally {
+            use.readLock().unlock();
+        }
+    }
+
+    private <T> T onAConnection(boolean autoCommit, Work<T> work) throws Exception {
         try (Connection connection = connect()) {
             boolean before = autoCommit;
             T result;

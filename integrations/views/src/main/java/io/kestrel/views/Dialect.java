@@ -22,6 +22,11 @@ interface Dialect {
         return 0;
     }
 
+    /** Names the other transactions that hold a snapshot now, and could read a view's tables through it. */
+    default Set<String> snapshots(Sql sql) throws SQLException {
+        return Set.of();
+    }
+
     default boolean hasSchemaLock() {
         return false;
     }

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
 
 /** An operator's work on parked events. Any instance can do it, since it locks the partition's checkpoint as the owner does. */
 record ParkedRetry(View view, KestrelClient client, Database database) {
@@ -72,11 +74,11 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
 
     /** Removing a row in the handler's transaction is what makes its event apply once. Returns how many it applied. */
     private int apply(int partition, Database.Work<List<ParkedEvent>> which) throws Exception {
+        UUID history = history();
         return database.transaction(sql -> {
             Checkpoints.Row checkpoint = Checkpoints.of(view)
                     .lock(sql, partition)
-                    .filter(row ->
-                            client.history().filter(row::isOfAnotherHistoryThan).isEmpty())
+                    .filter(row -> history.equals(row.history()))
                     .orElseThrow(() -> new BlockedException(view + " is retired, or belongs to another history"));
             int applied = 0;
             for (ParkedEvent parked : which.run(sql)) {
@@ -84,23 +86,28 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
                 PartitionWriter.handle(view, sql, List.of(read(parked.position())));
                 applied++;
             }
-            Checkpoints.of(view)
-                    .advance(
-                            sql,
-                            partition,
-                            checkpoint.position(),
-                            client.history().orElseThrow());
+            Checkpoints.of(view).advance(sql, partition, checkpoint.position());
             return applied;
         });
     }
 
+    /** A client that no node has answered yet would take any history, so one must answer first. */
+    private UUID history() {
+        if (client.history().isEmpty()) fromKestrel(() -> client.read(Read.of()));
+        return client.history().orElseThrow();
+    }
+
     private StoredEvent read(Position position) {
         Selection one = Selection.events(Query.ALL).startingAt(position).limit(1);
+        return fromKestrel(() -> client.read(Read.of(one).with(Consistency.atLeast(position)))
+                .first()
+                .events()
+                .get(0));
+    }
+
+    private static <T> T fromKestrel(Supplier<T> read) {
         try {
-            return client.read(Read.of(one).with(Consistency.atLeast(position)))
-                    .first()
-                    .events()
-                    .get(0);
+            return read.get();
         } catch (RuntimeException e) {
             // Recorded as the event's own failure, it could get a good event discarded.
             throw new BlockedException("Kestrel cannot be read: " + Failures.describe(e));

@@ -49,7 +49,7 @@ final class PartitionWriter {
             if (!holdsCheckpointAt(sql, from)) return false;
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
             handle(view, sql, due);
-            checkpoints.advance(sql, partition, to, history);
+            checkpoints.advance(sql, partition, to);
             return true;
         });
     }
@@ -61,7 +61,7 @@ final class PartitionWriter {
             if (!holdsCheckpointAt(sql, from)) return false;
             requireRoom(parking.tags(sql, partition).size());
             parking.add(sql, partition, event, failure);
-            checkpoints.advance(sql, partition, event.position(), history);
+            checkpoints.advance(sql, partition, event.position());
             return true;
         });
     }

@@ -13,6 +13,7 @@ final class PostgresDialect implements Dialect {
     /** "KestrelV" in ASCII. */
     private static final long SCHEMA_LOCK = 0x4b65737472656c56L;
 
+    private static final String LABEL = "kestrel-view ";
     private static final String COLUMNS_DIFFER = "42P16";
 
     @Override
@@ -41,15 +42,31 @@ final class PostgresDialect implements Dialect {
         return ended;
     }
 
+    /**
+     * No session can see another's isolation level, so a long query counts too. Left out are autovacuum, which has no user, and
+     * the views' own transactions, which may be waiting for this one, and take a new snapshot for each statement.
+     */
+    @Override
+    public Set<String> snapshots(Sql sql) throws SQLException {
+        // Otherwise this transaction would keep seeing the activity that it saw first.
+        sql.execute("SELECT pg_stat_clear_snapshot()");
+        return Set.copyOf(sql.query("""
+                SELECT l.virtualxid FROM pg_locks l JOIN pg_stat_activity a ON a.pid = l.pid
+                WHERE l.locktype = 'virtualxid' AND l.granted AND a.backend_xmin IS NOT NULL
+                AND a.datname = current_database() AND a.usesysid IS NOT NULL AND a.pid <> pg_backend_pid()
+                AND NOT starts_with(a.application_name, ?)""", row -> row.getString(1), LABEL));
+    }
+
     @Override
     public boolean hasSchemaLock() {
         return true;
     }
 
-    /** The timeout frees the lock if its holder freezes. */
+    /** The timeout frees the lock if its holder freezes. The label is no instance's, so nobody ends the transaction. */
     @Override
     public void lockSchema(Sql sql) throws SQLException {
         sql.execute("SET LOCAL idle_in_transaction_session_timeout = '5s'");
+        sql.query("SELECT set_config('application_name', ?, true)", row -> true, LABEL + "schema");
         sql.query("SELECT pg_advisory_xact_lock(?)", row -> true, SCHEMA_LOCK);
     }
 
@@ -75,6 +92,6 @@ final class PostgresDialect implements Dialect {
     /** A label holds 63 bytes, so the view's name is hashed. */
     private static String labelPrefix(String view) {
         long hash = UUID.nameUUIDFromBytes(view.getBytes(UTF_8)).getMostSignificantBits();
-        return "kestrel-view %016x ".formatted(hash);
+        return LABEL + "%016x ".formatted(hash);
     }
 }

@@ -9,6 +9,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.ViewReport;
+import io.kestrel.views.SwitchOver.Result;
 import io.kestrel.views.Versions.Stage;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import javax.sql.DataSource;
@@ -40,6 +42,7 @@ public final class RunningView implements AutoCloseable {
     private final String instance =
             UUID.randomUUID().toString().replace("-", "").substring(0, 12);
     private final Database database;
+    private final @Nullable H2File file;
     private final Monitor monitor;
     private final Coordinator coordinator;
     private final PositionWatcher watcher;
@@ -51,13 +54,20 @@ public final class RunningView implements AutoCloseable {
         this.view = view;
         this.client = client;
         database = new Database(source, view.name(), instance);
-        Schema.ensure(database);
-        database.schemaChange(sql -> {
-            new Versions(view, database.dialect()).register(sql);
-            return true;
-        });
+        file = H2File.open(view, database).orElse(null);
         Leases leases = new Leases(view, instance);
-        monitor = new Monitor(view, client, database, leases);
+        try {
+            Schema.ensure(database);
+            database.schemaChange(sql -> {
+                new Versions(view, database.dialect()).register(sql);
+                return true;
+            });
+            if (file != null) file.sync();
+            monitor = new Monitor(view, client, database, leases);
+        } catch (Exception e) {
+            if (file != null) file.close(System.nanoTime());
+            throw e;
+        }
         watcher = new PositionWatcher(view, client, database);
         coordinator = new Coordinator(view, client, database, leases, watcher::committed);
         // A thread for each task, so that neither a silent cluster nor a switch-over delays the lease.
@@ -130,11 +140,24 @@ public final class RunningView implements AutoCloseable {
     }
 
     /**
-     * Tries each parked event once, oldest first, on the caller's thread. Those that fail stay parked, with the later ones of
-     * their tags. Returns how many were applied.
+     * Tries each parked event once, oldest first, and waits for that. Those that fail stay parked, with the later ones of
+     * their tags. Returns how many were applied. It takes no part in any transaction that the caller is in.
      */
     public int retryParked() {
-        return attempt("retry the parked events of " + view, new ParkedRetry(view, client, database)::retryAll);
+        // Frameworks bind transactions to threads. On the caller's, the handler would meet one that is not the view's.
+        FutureTask<Integer> retry = new FutureTask<>(
+                () -> attempt("retry the parked events of " + view, new ParkedRetry(view, client, database)::retryAll));
+        Thread thread = new Thread(retry, "kestrel-view-" + view.name() + "-retry");
+        thread.setDaemon(true);
+        thread.start();
+        return attempt("wait for the retry of " + view, () -> {
+            try {
+                return retry.get();
+            } catch (ExecutionException e) {
+                if (e.getCause() instanceof Error error) throw error;
+                throw e.getCause() instanceof ViewException explained ? explained : e;
+            }
+        });
     }
 
     /**
@@ -150,7 +173,7 @@ public final class RunningView implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         return attempt("switch over to " + view, () -> {
             Position head = client.read(Read.of(Selection.latest(Query.ALL))).head();
-            while (!new SwitchOver(view, database).attempt(client.history().orElseThrow(), head, true)) {
+            while (new SwitchOver(view, database).attempt(client.history().orElseThrow(), head, true) != Result.LIVE) {
                 if (System.nanoTime() - deadlineNanos > 0) return false;
                 MILLISECONDS.sleep(tickMillis());
             }
@@ -174,6 +197,7 @@ public final class RunningView implements AutoCloseable {
         watcher.close();
         try {
             coordinator.close(deadlineNanos);
+            if (file != null) file.close(deadlineNanos);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -222,8 +246,12 @@ public final class RunningView implements AutoCloseable {
         }
         if (!coordinator.ownsFirstPartition()) return null;
         try {
-            new SwitchOver(view, database).attempt(client.history().orElseThrow(), goal, false);
-            return null;
+            return switch (new SwitchOver(view, database)
+                    .attempt(client.history().orElseThrow(), goal, false)) {
+                case LIVE, BEHIND -> null;
+                case OLDER_SNAPSHOT ->
+                    "It waits for a long transaction or query of this database to end, whose snapshot would show it half built.";
+            };
         } catch (Exception e) {
             String why = "It could not go live: " + Failures.describe(e);
             if (!why.equals(whyNotLive)) LOG.warn("{} will try to go live again", view, e);

@@ -4,7 +4,9 @@ import io.kestrel.model.Position;
 import io.kestrel.views.Versions.Stage;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -13,32 +15,43 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a rebuilt version live, so that readers never go back in time. Both versions follow a moving log, so the live one is
  * held still for a moment while the new one passes it. If it does not, or this process dies, the live one simply goes on.
+ *
+ * <p>A transaction finds the new tables as soon as they are live, but reads them through its own snapshot. So the hold lasts
+ * until every snapshot from before the passing has ended.
  */
 record SwitchOver(View view, Database database) {
     private static final Logger LOG = LoggerFactory.getLogger(SwitchOver.class);
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(5);
 
-    /**
-     * Returns whether this version is now live.
-     *
-     * @param head a recent end of the log, which it must have reached
-     */
-    boolean attempt(UUID history, Position head, boolean despiteParked) throws Exception {
+    enum Result {
+        LIVE,
+        /** It has yet to catch up, or has parked events. */
+        BEHIND,
+        /** Another transaction would see its tables as they were before it had caught up. */
+        OLDER_SNAPSHOT
+    }
+
+    /** @param head a recent end of the log, which it must have reached */
+    Result attempt(UUID history, Position head, boolean despiteParked) throws Exception {
         Versions versions = new Versions(view, database.dialect());
         return database.schemaChange(sql -> {
             Stage stage = versions.stage(sql);
-            if (stage == Stage.LIVE) return true;
+            if (stage == Stage.LIVE) return Result.LIVE;
             if (stage == Stage.RETIRED) throw new ViewException("A later version has replaced " + view + ".");
             database.dialect().limitLockWaits(sql);
             if (stage == Stage.BUILDING) {
-                if (!hasReached(sql, history, head) || !passes(sql, versions, history)) return false;
+                if (!hasReached(sql, history, head)) return Result.BEHIND;
+                // This first wait only spares the live version a hold that is bound to be in vain.
+                if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
+                if (!passes(sql, versions, history)) return Result.BEHIND;
+                if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
                 // Counted last, since catching up may be what parks them.
-                if (!despiteParked && new Parking(view).count(sql) > 0) return false;
+                if (!despiteParked && new Parking(view).count(sql) > 0) return Result.BEHIND;
             }
             versions.goLive(sql);
             LOG.info("{} goes live", view);
-            return true;
+            return Result.LIVE;
         });
     }
 
@@ -55,6 +68,18 @@ record SwitchOver(View view, Database database) {
         while (!hasReached(sql, history, furthest)) {
             if (System.nanoTime() - deadlineNanos > 0) return false;
             LockSupport.parkNanos(POLL.toNanos());
+        }
+        return true;
+    }
+
+    /** Returns whether every snapshot that is held now has ended in time. */
+    private boolean outlastsSnapshots(Sql sql) throws SQLException {
+        Set<String> older = new HashSet<>(database.dialect().snapshots(sql));
+        long deadlineNanos = System.nanoTime() + LONGEST_HOLD.toNanos();
+        while (!older.isEmpty()) {
+            if (System.nanoTime() - deadlineNanos > 0) return false;
+            LockSupport.parkNanos(POLL.toNanos());
+            older.retainAll(database.dialect().snapshots(sql));
         }
         return true;
     }

@@ -96,10 +96,23 @@ record Versions(View view, Dialect dialect) {
         return retired.stream().map(Row::version).toList();
     }
 
-    private void drop(Sql sql, Row row) throws SQLException {
+    /** Leaves the four tables of {@link Schema} as they are. */
+    static void dropTablesOfEveryView(Sql sql) throws SQLException {
+        List<Row> known = sql.query(SELECT, Versions::row);
+        for (Row row : known) {
+            for (String table : row.tables()) sql.execute("DROP VIEW IF EXISTS " + table);
+        }
+        for (Row row : known) dropTables(sql, row);
+    }
+
+    private static void dropTables(Sql sql, Row row) throws SQLException {
         // Backwards, since a table may refer to one that was made before it.
         for (int i = row.tables().size() - 1; i >= 0; i--)
             sql.execute("DROP TABLE IF EXISTS " + Tables.copyName(row.tables().get(i), row.version()));
+    }
+
+    private void drop(Sql sql, Row row) throws SQLException {
+        dropTables(sql, row);
         for (String table : List.of("kestrel_view_parked", "kestrel_view_checkpoints", "kestrel_view_versions"))
             sql.update(
                     "DELETE FROM " + table + " WHERE view_name = ? AND view_version = ?", view.name(), row.version());

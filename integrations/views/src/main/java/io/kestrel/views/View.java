@@ -63,7 +63,8 @@ public final class View {
      * same view on the same database takes a share of its partitions. Kestrel need not be reachable yet.
      *
      * @param database should be a pool, with a connection for each partition and three more
-     * @throws ViewException if the database cannot be reached, or knows this version with another definition
+     * @throws ViewException if the database cannot be reached, knows this version with another definition, or is an H2
+     *     file and the view lacks {@link Builder#rebuildAfterACrash}
      */
     public RunningView start(KestrelClient client, DataSource database) {
         return RunningView.start(this, client, database);
@@ -119,6 +120,10 @@ public final class View {
         return settings.switchesByItself;
     }
 
+    boolean mayBeRebuilt() {
+        return settings.mayBeRebuilt;
+    }
+
     SwitchHandler onSwitch() {
         return settings.onSwitch;
     }
@@ -144,6 +149,7 @@ public final class View {
         private FailurePolicy onFailure = FailurePolicy.stop();
         private Duration lease = Duration.ofSeconds(5);
         private boolean switchesByItself = true;
+        private boolean mayBeRebuilt;
         private SwitchHandler onSwitch = sql -> {};
 
         private Builder(String name, Query query) {
@@ -215,6 +221,16 @@ public final class View {
             return this;
         }
 
+        /**
+         * Needed on an H2 file, where a crash can leave a part of a transaction behind, and ignored elsewhere. After a crash,
+         * {@code start} then empties the view's {@linkplain #table tables} and applies the log again. So the handler must write
+         * to no others.
+         */
+        public Builder rebuildAfterACrash() {
+            mayBeRebuilt = true;
+            return this;
+        }
+
         /** For tables that you manage yourself: point their readers at this version. It must be safe to repeat. */
         public Builder onSwitch(SwitchHandler step) {
             onSwitch = step;
@@ -242,6 +258,7 @@ public final class View {
             copy.onFailure = onFailure;
             copy.lease = lease;
             copy.switchesByItself = switchesByItself;
+            copy.mayBeRebuilt = mayBeRebuilt;
             copy.onSwitch = onSwitch;
             return copy;
         }

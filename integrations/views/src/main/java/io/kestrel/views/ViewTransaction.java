@@ -30,6 +30,9 @@ public final class ViewTransaction {
     private @Nullable SQLException failedBatch;
     private boolean over;
 
+    /** The handler may hold statements of its own, which nothing here could keep behind an unsent update. */
+    private boolean connectionWasUsed;
+
     private ViewTransaction(View view, Connection connection) {
         this.view = view;
         this.connection = connection;
@@ -61,6 +64,7 @@ public final class ViewTransaction {
         Sql.bind(next, arguments);
         next.addBatch();
         unsent = next;
+        if (connectionWasUsed) flush();
     }
 
     /** It sees all earlier updates. */
@@ -79,7 +83,10 @@ public final class ViewTransaction {
         return view.version();
     }
 
-    /** For any JDBC library. Closing it does nothing, and it refuses to commit or roll back: throw instead. */
+    /**
+     * For any JDBC library. Closing it does nothing, and it refuses to commit or roll back: throw instead. Once it has been
+     * used, each {@link #update} of this transaction is sent at once.
+     */
     public Connection connection() {
         return (Connection) Proxy.newProxyInstance(
                 ViewTransaction.class.getClassLoader(), new Class<?>[] {Connection.class}, this::guard);
@@ -97,7 +104,10 @@ public final class ViewTransaction {
         if (endsTransaction)
             throw new SQLException(
                     "a handler may not call " + name + ": the view commits with its checkpoint", "2D000");
-        if (!method.getDeclaringClass().equals(Object.class)) flush();
+        if (!method.getDeclaringClass().equals(Object.class)) {
+            connectionWasUsed = true;
+            flush();
+        }
         try {
             return method.invoke(connection, arguments);
         } catch (InvocationTargetException e) {

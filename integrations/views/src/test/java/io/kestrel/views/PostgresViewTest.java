@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.model.Position;
 import io.kestrel.postgres.PostgresServer;
 import io.kestrel.views.ViewStatus.State;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,6 +131,76 @@ class PostgresViewTest {
                     seats().partitionedBy("seat:", 2).onFailure(QUICK_PARK).onEvent(this::apply));
             awaitRows(view, append("A\0:1", "B:1"), "B:1");
             assertThat(view.parked()).hasSize(1);
+        }
+
+        @Test
+        void aSwitchWaitsForAReaderWhoseSnapshotIsOlderThanTheNewVersionsRows() throws Exception {
+            RunningView old = start(seats().onEvent(this::apply));
+            awaitRows(old, append("A:1"), "A:1");
+            try (Connection connection =
+                    DriverManager.getConnection(database.pool().getJdbcUrl())) {
+                connection.setAutoCommit(false);
+                connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+                Sql report = new Sql(connection);
+                report.execute("SELECT 1");
+
+                RunningView rebuilt = start(seats().version(2).onEvent(this::apply));
+                eventually()
+                        .until(() -> rebuilt.status().state() == State.LIVE
+                                || String.valueOf(rebuilt.status().problem()).contains("snapshot"));
+                awaitRows(old, append("B:2"), "A:1", "B:2");
+
+                assertThat(report.query("SELECT seat FROM seats", row -> row.getString(1)))
+                        .containsExactly("A");
+                connection.commit();
+                eventually().until(() -> rebuilt.status().state() == State.LIVE);
+            }
+        }
+
+        @Test
+        void aSwitchWaitsForASnapshotThatWasTakenWhileTheLiveVersionWasHeld() throws Exception {
+            Position first = append("A:1");
+            View next = seats().version(2)
+                    .switchOverManually()
+                    .onFailure(QUICK_STOP)
+                    .onEvent(this::apply);
+            RunningView old = start(seats().onEvent((_, _) -> {}));
+            poison.add("2");
+            awaitRows(old, append("A:2"));
+            RunningView rebuilt = start(next);
+            eventually().until(() -> rebuilt.status().state() == State.STOPPED);
+
+            try (Connection reader = DriverManager.getConnection(database.pool().getJdbcUrl())) {
+                reader.setAutoCommit(false);
+                reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+                DataSource source = beforeLockingCheckpoints(() -> {
+                    new Sql(reader).execute("SELECT 1");
+                    poison.clear();
+                    eventually()
+                            .until(() -> database.select("SELECT steps FROM seats_v2")
+                                    .equals(List.of("12")));
+                    return true;
+                });
+                SwitchOver switchOver = new SwitchOver(next, new Database(source, "seats", "test"));
+
+                eventually().until(() -> {
+                    var result = switchOver.attempt(cluster.client().history().orElseThrow(), first, true);
+                    assertThat(result).isNotEqualTo(SwitchOver.Result.LIVE);
+                    return poison.isEmpty();
+                });
+            }
+        }
+
+        private DataSource beforeLockingCheckpoints(Callable<?> step) {
+            ClassLoader loader = getClass().getClassLoader();
+            return (DataSource) Proxy.newProxyInstance(loader, new Class<?>[] {DataSource.class}, (_, _, _) -> {
+                Connection real = database.pool().getConnection();
+                return Proxy.newProxyInstance(loader, new Class<?>[] {Connection.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("prepareStatement")
+                            && arguments[0].toString().endsWith("FOR UPDATE")) step.call();
+                    return method.invoke(real, arguments);
+                });
+            });
         }
 
         @Test

@@ -163,6 +163,23 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         }
     }
 
+    @Test
+    void aStatementOnTheConnectionDoesNotOvertakeAnUpdate() throws Exception {
+        Position last = append("A:sold", "A:refunded", "B:sold");
+        RunningView view = start(seats().onBatch((events, sql) -> {
+            String delete = "DELETE FROM " + sql.table("seats") + " WHERE seat = ?";
+            try (var refund = sql.connection().prepareStatement(delete)) {
+                for (var event : events) {
+                    refund.setString(1, event.tagValue("seat:"));
+                    if (data(event).equals("refunded")) refund.executeUpdate();
+                    else apply(event, sql);
+                }
+            }
+        }));
+
+        awaitRows(view, last, "B:sold");
+    }
+
     private static long owned(RunningView view) {
         return view.status().partitions().stream()
                 .filter(partition -> view.instance().equals(partition.owner()))

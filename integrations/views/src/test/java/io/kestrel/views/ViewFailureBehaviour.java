@@ -4,13 +4,17 @@ import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
@@ -165,5 +169,36 @@ abstract class ViewFailureBehaviour extends ViewFixture {
                 Event.of(type).withData("none")));
         awaitRows(view, last, "none:");
         assertThat(view.parked().getFirst().failure()).contains("2 tags");
+    }
+
+    @Test
+    void aRetryByAClientThatHasYetToHearOfANewHistoryAppliesNothingOfIt() throws Exception {
+        poison.add("2");
+        RunningView before = start(seats().onFailure(QUICK_PARK).onEvent(this::apply));
+        Position last = append("A:1", "B:2");
+        awaitRows(before, last, "A:1");
+        before.close();
+        poison.clear();
+
+        try (TestCluster restored = TestCluster.start(1)) {
+            for (long left = last.value(); left > 0; left -= 1_000)
+                restored.append(Collections.nCopies(1_000, event("C:3")));
+            LocalNode node = restored.nodes().leader();
+            node.pause();
+            try (KestrelClient client = KestrelClient.builder(restored.nodes().grpcAddresses())
+                    .timeout(PATIENCE)
+                    .build()) {
+                var retry = new ParkedRetry(before.view(), client, new Database(database.pool(), "seats", "test"));
+                var applied = new FutureTask<>(retry::retryAll);
+                Thread.startVirtualThread(applied);
+                eventually().until(() -> client.stats().reads() > 0);
+                node.resume();
+
+                assertThat(applied).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("another history");
+            }
+        }
+        assertThat(rows()).containsExactly("A:1");
+        assertThat(database.select("SELECT history_id FROM kestrel_view_checkpoints"))
+                .containsExactly(cluster.client().history().orElseThrow().toString());
     }
 }

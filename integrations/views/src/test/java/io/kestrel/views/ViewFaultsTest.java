@@ -104,7 +104,7 @@ class ViewFaultsTest {
         }
         try (TestDatabase database = TestDatabase.at(url);
                 RunningView _ = Instance.LEDGER.start(cluster.client(), database.pool())) {
-            assertThat(database.number("SELECT COUNT(*) FROM applied")).isPositive();
+            eventually().until(() -> database.number("SELECT COUNT(*) FROM applied") > 0);
             requireViewEqualsLog(database);
         }
     }

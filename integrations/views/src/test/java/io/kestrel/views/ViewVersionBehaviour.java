@@ -78,7 +78,7 @@ abstract class ViewVersionBehaviour extends ViewFixture {
 
         SwitchOver switchOver = new SwitchOver(next, new Database(database.pool(), "seats", "test"));
         assertThat(switchOver.attempt(cluster.client().history().orElseThrow(), recentHead, true))
-                .isFalse();
+                .isNotEqualTo(SwitchOver.Result.LIVE);
         awaitRows(old, append("A:3"), "A:123");
 
         poison.clear();

@@ -105,7 +105,8 @@ class TicketsOnAClusterTest {
                             .join()))
                     .isEqualTo(Refusal.FAN_LIMIT);
 
-            Booking purchase = office.booking(order, ((Committed) office.pay(hold).join()).last());
+            Booking purchase =
+                    office.booking(order, ((Committed) office.pay(hold).join()).last());
             assertThat(office.release(hold).join()).isInstanceOf(Conflict.class);
             assertThat(map.awaitThrough(purchase.at(), PATIENCE)).isTrue();
             assertThat(map.stateOf("A2")).isEqualTo(SeatMap.State.SOLD);
@@ -132,7 +133,8 @@ class TicketsOnAClusterTest {
         assertThat(office.pay(sale).join()).isInstanceOf(Conflict.class);
         assertThat(office.release(sale).join()).isInstanceOf(Conflict.class);
 
-        Booking released = office.booking(unpaid, ((Committed) office.release(hold).join()).last());
+        Booking released =
+                office.booking(unpaid, ((Committed) office.release(hold).join()).last());
         assertThat(office.release(released).join()).isInstanceOf(Conflict.class);
         assertThat(office.refund(released).join()).isInstanceOf(Conflict.class);
     }
@@ -146,8 +148,11 @@ class TicketsOnAClusterTest {
         Booking lost = new Booking(Order.of(fan(1), show, "A1"), UUID.randomUUID(), sale.at());
 
         for (Booking booking : List.of(lost, sale)) {
-            try (KestrelClient restarted = KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build()) {
-                AppendResult refund = new BoxOffice(restarted.async(), RULES).refund(booking).join();
+            try (KestrelClient restarted = KestrelClient.builder(cluster.grpcAddresses())
+                    .timeout(PATIENCE)
+                    .build()) {
+                AppendResult refund =
+                        new BoxOffice(restarted.async(), RULES).refund(booking).join();
                 assertThat(refund).isInstanceOf(booking.equals(lost) ? AppendResult.Invalid.class : Committed.class);
             }
         }
@@ -348,7 +353,10 @@ class TicketsOnAClusterTest {
 
     private static Booking booking(Order order, Outcome<Refusal> outcome) {
         assertThat(outcome).isInstanceOf(Accepted.class);
-        return new Booking(order, client.history().orElseThrow(), ((Accepted<Refusal>) outcome).committed().last());
+        return new Booking(
+                order,
+                client.history().orElseThrow(),
+                ((Accepted<Refusal>) outcome).committed().last());
     }
 
     private static Refusal refusal(Outcome<Refusal> outcome) {

@@ -1,17 +1,16 @@
 package io.kestrel.lab.bench.load;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Step;
 import io.kestrel.model.Position;
-import io.kestrel.tickets.Booking;
 import io.kestrel.tickets.Order;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.LongToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pacer's share of the fans. Holds and activity arrive by the clock. Each hold that commits is released, paid or

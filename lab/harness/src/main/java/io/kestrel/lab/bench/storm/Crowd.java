@@ -104,7 +104,10 @@ final class Crowd {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
                 else visits[buyer] = new Visit(answer, System.nanoTime() - openingNanos, acknowledgedBefore);
                 if (answer instanceof Outcome.Accepted<Refusal> sale)
-                    returns.sold(new Booking(order, server.history().orElseThrow(), sale.committed().last()));
+                    returns.sold(new Booking(
+                            order,
+                            server.history().orElseThrow(),
+                            sale.committed().last()));
                 tally.leave();
             });
             admit(server, buyer + stride, stride, openingNanos, deadlineNanos);

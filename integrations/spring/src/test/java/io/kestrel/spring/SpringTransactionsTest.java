@@ -1,0 +1,67 @@
+package io.kestrel.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.views.FailurePolicy;
+import io.kestrel.views.RunningView;
+import io.kestrel.views.View;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.support.TransactionTemplate;
+
+@Tag("slow")
+class SpringTransactionsTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final DataSource database =
+            new DriverManagerDataSource("jdbc:h2:mem:" + UUID.randomUUID() + ";DB_CLOSE_DELAY=-1");
+    private final JdbcTemplate jdbc = new JdbcTemplate(database);
+
+    @Test
+    void aRetryInATransactionalMethodAppliesGoodEventsWhateverBecomesOfThatTransaction(@TempDir Path dir)
+            throws Exception {
+        View seats = View.named("seats", Query.ofTypes("SeatSold"))
+                .table("seats", "seat VARCHAR")
+                .partitionedBy("show:", 1)
+                .onFailure(FailurePolicy.park().withAttempts(1))
+                .onEvent((event, sql) -> {
+                    if ("poison".equals(event.tagValue("seat:"))) throw new IllegalArgumentException("a bad event");
+                    jdbc.update("INSERT INTO " + sql.table("seats") + " VALUES (?)", event.tagValue("seat:"));
+                });
+        try (LocalCluster cluster =
+                        LocalCluster.start(ClusterOptions.in(dir).nodes(1).light());
+                KestrelClient client = KestrelClient.builder(cluster.grpcAddresses())
+                        .timeout(PATIENCE)
+                        .build();
+                RunningView view = SpringTransactions.joining(seats, database).start(client, database)) {
+            client.append(Append.of(
+                    Event.of("SeatSold", "show:gig", "seat:poison"), Event.of("SeatSold", "show:gig", "seat:A1")));
+            assertThat(view.await(Position.of(2), PATIENCE)).isTrue();
+
+            new TransactionTemplate(new JdbcTransactionManager(database)).executeWithoutResult(transaction -> {
+                view.discardParked(Position.of(1));
+                assertThat(view.retryParked()).isEqualTo(1);
+                transaction.setRollbackOnly();
+            });
+
+            assertThat(view.parked()).isEmpty();
+            assertThat(jdbc.queryForList("SELECT seat FROM seats", String.class))
+                    .containsExactly("A1");
+        }
+    }
+}
