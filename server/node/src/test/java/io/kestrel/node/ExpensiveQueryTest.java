@@ -9,11 +9,14 @@ import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -95,6 +98,16 @@ class ExpensiveQueryTest {
                 .isInstanceOf(Conflict.class);
 
         assertThat(node.store().status().details()).containsEntry("hottestTags", List.of());
+    }
+
+    @Test
+    void aCrowdOfConditionsThatEachOutlastTheirDeadlineAllSettleAndAreCountedExactly() {
+        List<CompletableFuture<AppendResult>> crowd = IntStream.range(0, 4)
+                .mapToObj(client -> resendUntilSettled(tolerating(MEETINGS - client % 2), client))
+                .toList();
+
+        assertThat(crowd.stream().map(answer -> answer.join().getClass().getSimpleName()))
+                .containsExactly("Committed", "Conflict", "Committed", "Conflict");
     }
 
     @Test
@@ -260,6 +273,22 @@ class ExpensiveQueryTest {
                     .events());
             assertThat(events).isEqualTo(List.copyOf(snapshot.select(selection).events()));
         }
+    }
+
+    /** Gives the last answer if that takes too long. */
+    private CompletableFuture<AppendResult> resendUntilSettled(Append append, int client) {
+        Caller patience = ScriptedNode.caller();
+        Supplier<AppendResult> resend = () -> {
+            AppendResult answer;
+            do {
+                answer = node.store()
+                        .append(Group.of(append), Caller.within(client, Duration.ofMillis(30)))
+                        .join()
+                        .getFirst();
+            } while ((answer instanceof Refused || answer instanceof Unknown) && patience.nanosLeft() > 0);
+            return answer;
+        };
+        return CompletableFuture.supplyAsync(resend, Thread.ofPlatform()::start);
     }
 
     /** All pages together. */

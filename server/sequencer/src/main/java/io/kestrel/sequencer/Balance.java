@@ -9,29 +9,25 @@ import io.kestrel.model.Rule;
 import java.util.List;
 
 /** A balance that an append would change, under one of its limits or under a rule. The index and the window each give a part. */
-abstract sealed class Balance {
+abstract sealed class Balance extends RunningCount {
     /** What the append's own events add. Never zero. */
     int change;
 
-    private long indexed;
-    private long indexedThrough;
     private long atTip;
 
-    /** Counts only what is new since the last call. */
-    final void advance(History history) {
-        if (indexedThrough >= history.head()) return;
-        indexed += in(history, indexedThrough);
-        indexedThrough = history.head();
+    private Balance() {
+        super(0);
+    }
+
+    @Override
+    final void add(History history, long after) {
+        value += in(history, after);
     }
 
     /** Adds what the window holds beyond the index, which makes it the balance of every event that will precede the append. */
     final boolean allowsAtTip(Window window) {
-        atTip = indexed + in(window, indexedThrough);
+        atTip = value + in(window, through());
         return Limit.allows(atTip, change, atMost());
-    }
-
-    final long indexedThrough() {
-        return indexedThrough;
     }
 
     final long atTip() {
@@ -45,6 +41,8 @@ abstract sealed class Balance {
     abstract Reason broken(long balance);
 
     static final class OfRule extends Balance {
+        private record Question(String tag, List<String> taken, List<String> returned) {}
+
         final Rule rule;
         final String tag;
 
@@ -53,13 +51,15 @@ abstract sealed class Balance {
             this.tag = tag;
         }
 
-        /** Takes over the other's count, if it has counted the same events. */
-        void continueFrom(OfRule other) {
-            if (!tag.equals(other.tag)
-                    || !rule.taken().equals(other.rule.taken())
-                    || !rule.returned().equals(other.rule.returned())) return;
-            super.indexed = ((Balance) other).indexed;
-            super.indexedThrough = ((Balance) other).indexedThrough;
+        @Override
+        Object question() {
+            return new Question(tag, rule.taken(), rule.returned());
+        }
+
+        /** The types are the rule's own. */
+        @Override
+        long questionBytes() {
+            return Progress.bytesOf(List.of(tag));
         }
 
         @Override
@@ -99,6 +99,16 @@ abstract sealed class Balance {
             }
             return events.count(limit.taken(), after)
                     - (returned.isEmpty() ? 0 : events.count(limit.returned(), after));
+        }
+
+        @Override
+        Object question() {
+            return limit;
+        }
+
+        @Override
+        long questionBytes() {
+            return Progress.bytesOf(limit.taken()) + Progress.bytesOf(limit.returned());
         }
 
         private static boolean isTypesOn(List<String> tags, List<Query.Item> items) {

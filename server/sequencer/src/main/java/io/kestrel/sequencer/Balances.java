@@ -47,7 +47,7 @@ final class Balances {
 
     boolean areCountedThrough(long position) {
         for (int i = 0; i < all.size(); i++) {
-            if (all.get(i).indexedThrough() < position) return false;
+            if (all.get(i).through() < position) return false;
         }
         return true;
     }
@@ -59,7 +59,7 @@ final class Balances {
         ofRules.clear();
         derive(rules);
         for (int i = 0; i < Math.min(before.size(), all.size() - ofLimits); i++)
-            ((Balance.OfRule) all.get(ofLimits + i)).continueFrom((Balance.OfRule) before.get(i));
+            all.get(ofLimits + i).continueFrom(before.get(i).state());
     }
 
     private void derive(RuleSet rules) {

@@ -6,6 +6,9 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Group;
 import io.kestrel.model.RuleSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,23 +32,39 @@ public final class Findings {
     private Footprint @Nullable [] footprints;
 
     /** One clause's matches so far. Counts only grow, so a clause that is broken stays broken. */
-    static final class Tally {
+    static final class Tally extends RunningCount {
         final Clause clause;
-        long matches;
-        long brokenAt;
-        private long countedThrough;
 
         private Tally(Clause clause) {
+            super(clause.after().value());
             this.clause = clause;
         }
 
-        private void advance(History history) {
-            long after = Math.max(clause.after().value(), countedThrough);
-            if (brokenAt != 0 || after >= history.head()) return;
-            long counted = clause.tolerate() == 0 ? 0 : matches + history.count(clause.query(), after);
-            if (clause.tolerate() == 0 || counted > clause.tolerate()) brokenAt = history.newest(clause.query(), after);
-            matches = counted;
-            countedThrough = history.head();
+        long matches() {
+            return value;
+        }
+
+        /** A position that breaks the clause, or 0. */
+        long brokenAt() {
+            return decidedAt;
+        }
+
+        @Override
+        void add(History history, long after) {
+            long counted = clause.tolerate() == 0 ? 0 : value + history.count(clause.query(), after);
+            if (clause.tolerate() == 0 || counted > clause.tolerate())
+                decidedAt = history.newest(clause.query(), after);
+            value = counted;
+        }
+
+        @Override
+        Object question() {
+            return clause;
+        }
+
+        @Override
+        long questionBytes() {
+            return Progress.bytesOf(clause.query());
         }
     }
 
@@ -95,6 +114,30 @@ public final class Findings {
         return this;
     }
 
+    /** Also after {@link #advance} has thrown. */
+    public Progress progress() {
+        return Progress.of(counts());
+    }
+
+    /**
+     * Takes over what an earlier attempt has counted. They are of no use until they have been advanced again, to a head no
+     * earlier than any that the other attempt saw.
+     */
+    public void continueFrom(Progress earlier, RuleSet expected) {
+        if (earlier.size() > counts().size()) balancesUnder(expected);
+        earlier.passTo(counts());
+    }
+
+    private List<RunningCount> counts() {
+        List<RunningCount> counts = new ArrayList<>(List.of(shared));
+        for (Tally[] tallies : own) Collections.addAll(counts, tallies);
+        if (balances == null) return counts;
+        for (Balances member : balances) {
+            for (int i = 0; i < member.size(); i++) counts.add(member.get(i));
+        }
+        return counts;
+    }
+
     /** Whether they hold all that judging the group under these rules takes from the committed log. */
     boolean cover(RuleSet inForce) {
         if (isRepeat() || isDoomed()) return true;
@@ -120,7 +163,7 @@ public final class Findings {
     private void advance(Tally[] tallies, History history) {
         for (Tally tally : tallies) {
             tally.advance(history);
-            if (tally.brokenAt != 0) hasBrokenClause = true;
+            if (tally.brokenAt() != 0) hasBrokenClause = true;
         }
     }
 
@@ -199,7 +242,7 @@ public final class Findings {
 
     private static boolean anyBroken(Tally[] tallies) {
         for (Tally tally : tallies) {
-            if (tally.brokenAt != 0) return true;
+            if (tally.brokenAt() != 0) return true;
         }
         return false;
     }

@@ -11,6 +11,9 @@ public interface History extends EventCounts {
     /** How many keys the log has closed. Closing one takes no position, so the head alone does not say how far this reaches. */
     long closedKeys();
 
+    /** The same events, as far as an earlier position. It is asked about no keys. */
+    History through(long position);
+
     /** The position of the newest match, or 0 if there is none. */
     long newest(Query query, long after);
 

@@ -145,10 +145,12 @@ public final class Sequencer {
         for (int i = 0; i < tallies.length; i++) {
             Tally tally = tallies[i];
             Clause clause = tally.clause;
-            long position = tally.brokenAt != 0
-                    ? tally.brokenAt
+            long position = tally.brokenAt() != 0
+                    ? tally.brokenAt()
                     : window.exceeds(
-                            clause.query(), Math.max(asOf, clause.after().value()), clause.tolerate() - tally.matches);
+                            clause.query(),
+                            Math.max(asOf, clause.after().value()),
+                            clause.tolerate() - tally.matches());
             if (position != 0) return new BrokenClause(firstNumber + i, Position.of(position));
         }
         return null;

@@ -82,6 +82,11 @@ public final class PlainLog {
             }
 
             @Override
+            public History through(long position) {
+                return asOf(position, closedKeys);
+            }
+
+            @Override
             public long head() {
                 return head;
             }

@@ -28,6 +28,11 @@ final class RecordingIndex implements History {
     }
 
     @Override
+    public History through(long position) {
+        return log.asOf(position);
+    }
+
+    @Override
     public long closedKeys() {
         return log.closedKeys();
     }

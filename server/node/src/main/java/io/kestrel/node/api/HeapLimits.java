@@ -26,6 +26,9 @@ public final class HeapLimits {
     /** A gRPC message is held whole before any of it is read. The least leaves room for the largest append. */
     public static final int LARGEST_MESSAGE_BYTES = Math.clamp(BYTES / 6, 10 << 20, Integer.MAX_VALUE);
 
+    /** For the progress of appends that ran out of time. It outlives their charges. */
+    public static final long UNFINISHED_CHECKS_BYTES = BYTES / 64;
+
     private HeapLimits() {}
 
     /** No one token gets more than half of it. The overdraft has room for the largest message, and the largest request decoded. */

@@ -34,7 +34,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     static final int OVERHEAD_BYTES = 1024;
     /** While the balances are derived, each is also in a map. */
-    private static final int BALANCE_BYTES = 160;
+    private static final int BALANCE_BYTES = 184;
     /** Their balances take less than the rest of a request does. */
     private static final int FEW_TAGS = 16;
 
@@ -105,6 +105,11 @@ final class PendingAppend implements Deadlines.Watched {
     /** Whether this thread may wait for the disk on its behalf. */
     boolean isInItsTurn() {
         return Thread.currentThread().equals(turnThread);
+    }
+
+    /** Its first member's. */
+    String key() {
+        return group.members().getFirst().key();
     }
 
     /** On all its events together. */

@@ -3,11 +3,15 @@ package io.kestrel.node.commit;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedLog;
@@ -15,8 +19,10 @@ import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
+import io.kestrel.sequencer.Progress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +43,8 @@ final class Resolver {
     private final FairPool pool;
     private final Failures failures;
     private final CommitLoop commitLoop;
+    private final UnfinishedChecks unfinished =
+            new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, System::nanoTime);
 
     Resolver(
             IndexedLog indexed,
@@ -143,9 +151,35 @@ final class Resolver {
         pending.hadTurn = true;
         awaitRoom(pending);
         if (pending.isAnswered()) return pending;
-        IndexView view = indexed.view();
-        passOn(pending, advance(pending, new IndexHistory(view), view), headIsConfirmed);
+        passOn(pending, advanceAcrossResends(pending), headIsConfirmed);
         return pending;
+    }
+
+    /** A check that takes longer than its caller waits would never end if each resend began it again. */
+    private Findings advanceAcrossResends(PendingAppend pending) {
+        int generation = indexed.generation();
+        // Before the view is taken, which then reaches as far as anything that was counted.
+        Progress earlier = unfinished.get(pending.key(), generation);
+        IndexView view = indexed.view();
+        if (indexed.generation() != generation) throw Unavailable.notReady();
+        RuleSet rules = commitLoop.rules(view);
+        pending.chargeForBalances(rules);
+        if (earlier != null) {
+            pending.findings.continueFrom(earlier, rules);
+            pending.answer.thenAccept(answers -> forgetIfSettled(pending, answers.getFirst()));
+        }
+        boolean inTime = false;
+        try {
+            pending.findings.advance(new IndexHistory(view), rules);
+            inTime = !pending.isAnswered();
+            return pending.findings;
+        } finally {
+            if (!inTime || earlier != null) unfinished.save(pending.key(), generation, pending.findings.progress());
+        }
+    }
+
+    private void forgetIfSettled(PendingAppend pending, AppendResult answer) {
+        if (!(answer instanceof Refused || answer instanceof Unknown)) unfinished.forget(pending.key());
     }
 
     /** So under overload the queue forms in the pool, where clients take turns. */

@@ -12,26 +12,35 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The index, as the sequencer's {@link History}. */
-public record IndexHistory(IndexView view) implements History {
+public record IndexHistory(IndexView view, long head) implements History {
+    public IndexHistory(IndexView view) {
+        this(view, view.head());
+    }
+
     @Override
-    public long head() {
-        return view.head();
+    public History through(long position) {
+        return new IndexHistory(view, position);
     }
 
     @Override
     public long count(Query query, long after) {
-        return view.count(query, after, view.head());
+        return view.count(query, after, head);
     }
 
     @Override
     public long newest(Query query, long after) {
-        long[] found = view.find(query, after, view.head(), true, 1);
+        long[] found = view.find(query, after, head, true, 1);
         return found.length == 0 ? 0 : found[0];
     }
 
     @Override
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
-        return view.balance(tag, taken, returned, after);
+        if (head == view.head()) return view.balance(tag, taken, returned, after);
+        return count(tag, taken, after) - count(tag, returned, after);
+    }
+
+    private long count(String tag, List<String> types, long after) {
+        return types.isEmpty() ? 0 : count(new Query(List.of(new Query.Item(types, List.of(tag)))), after);
     }
 
     @Override

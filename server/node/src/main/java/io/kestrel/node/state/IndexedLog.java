@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The newest view of the index, which is the head that this node reads as of, and those who wait for a newer one. */
@@ -24,6 +25,7 @@ public final class IndexedLog {
     private final PriorityQueue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::timestampMillis));
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final AtomicInteger generation = new AtomicInteger();
     private int tidyAtSize;
     private volatile @Nullable IndexView view;
     private volatile ChainHead head = new ChainHead(0, ChainHash.ZERO, Long.MIN_VALUE);
@@ -107,7 +109,13 @@ public final class IndexedLog {
             waking.execute(() -> reached.forEach(waiter -> waiter.reached().complete(newest)));
     }
 
+    /** Changes whenever the index is replaced. What was counted in the old one may be why. */
+    public int generation() {
+        return generation.get();
+    }
+
     void withdraw() {
         view = null;
+        generation.incrementAndGet();
     }
 }

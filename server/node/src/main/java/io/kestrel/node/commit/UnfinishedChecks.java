@@ -1,0 +1,80 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.sequencer.Progress;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far the appends that ran out of time had come, by their keys, so that a resend goes on from there.
+ *
+ * <p>When it is full, newcomers are left out. Making room for them would let a crowd push each other out for ever, whereas
+ * those that are in only get further, settle and leave. The eldest always has room, so no request is too large to get its turn.
+ */
+final class UnfinishedChecks {
+    /** An append that has not been resent for this long gives up its room, if another needs it. */
+    static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int ENTRY_BYTES = 256;
+
+    private record Entry(Progress progress, int indexGeneration, long bytes, long savedNanos) {}
+
+    private final long roomBytes;
+    private final LongSupplier clock;
+    /** The eldest first. */
+    private final LinkedHashMap<String, Entry> entries = new LinkedHashMap<>();
+
+    private volatile long heldBytes;
+    private long sweptNanos;
+
+    UnfinishedChecks(long roomBytes, LongSupplier clock) {
+        this.roomBytes = roomBytes;
+        this.clock = clock;
+        this.sweptNanos = clock.getAsLong();
+    }
+
+    /** Null unless it was counted in this generation of the index. */
+    @Nullable
+    Progress get(String key, int indexGeneration) {
+        if (heldBytes == 0) return null;
+        synchronized (this) {
+            return entries.get(key) instanceof Entry entry && entry.indexGeneration == indexGeneration
+                    ? entry.progress
+                    : null;
+        }
+    }
+
+    synchronized void save(String key, int indexGeneration, Progress progress) {
+        long nowNanos = clock.getAsLong();
+        long bytes = ENTRY_BYTES + 2L * key.length() + progress.bytes();
+        if (!hasRoom(key, bytes)) sweep(nowNanos);
+        if (!hasRoom(key, bytes)) return;
+        heldBytes += bytes - bytesOf(key);
+        Progress furthest = get(key, indexGeneration) instanceof Progress other ? progress.orFurther(other) : progress;
+        entries.put(key, new Entry(furthest, indexGeneration, bytes, nowNanos));
+    }
+
+    synchronized void forget(String key) {
+        heldBytes -= bytesOf(key);
+        entries.remove(key);
+    }
+
+    private boolean hasRoom(String key, long bytes) {
+        return entries.isEmpty()
+                || entries.firstEntry().getKey().equals(key)
+                || bytes <= Math.max(bytesOf(key), roomBytes - heldBytes + bytesOf(key));
+    }
+
+    private long bytesOf(String key) {
+        return entries.get(key) instanceof Entry entry ? entry.bytes : 0;
+    }
+
+    private void sweep(long nowNanos) {
+        if (nowNanos - sweptNanos < SWEEP_NANOS) return;
+        sweptNanos = nowNanos;
+        entries.values().removeIf(entry -> nowNanos - entry.savedNanos > PATIENCE_NANOS);
+        heldBytes = entries.values().stream().mapToLong(Entry::bytes).sum();
+    }
+}

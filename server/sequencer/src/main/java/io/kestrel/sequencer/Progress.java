@@ -1,0 +1,64 @@
+package io.kestrel.sequencer;
+
+import io.kestrel.model.Query;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How far some {@link Findings} had come, for a resend to go on from. It is immutable, and holds none of the append's events. */
+public final class Progress {
+    /** A state, its question and its slot. */
+    private static final int COUNT_BYTES = 96;
+
+    private static final int NAME_BYTES = 64;
+
+    private final List<RunningCount.State> states;
+    private final long bytes;
+
+    private Progress(List<RunningCount.State> states, long bytes) {
+        this.states = states;
+        this.bytes = bytes;
+    }
+
+    static Progress of(List<RunningCount> counts) {
+        return new Progress(
+                counts.stream().map(RunningCount::state).toList(),
+                counts.stream()
+                        .mapToLong(count -> COUNT_BYTES + count.questionBytes())
+                        .sum());
+    }
+
+    /** Copies of one request may be under way together, and the slower must not undo the other's work. */
+    public Progress orFurther(Progress other) {
+        List<RunningCount.State> furthest = new ArrayList<>(states);
+        for (int i = 0; i < Math.min(size(), other.size()); i++)
+            furthest.set(i, states.get(i).orFurther(other.states.get(i)));
+        return new Progress(furthest, bytes);
+    }
+
+    /** About what it takes of the heap. */
+    public long bytes() {
+        return bytes;
+    }
+
+    int size() {
+        return states.size();
+    }
+
+    /** A resend has the same counts in the same order. Any other request takes only what it happens to share. */
+    void passTo(List<RunningCount> counts) {
+        for (int i = 0; i < Math.min(counts.size(), states.size()); i++)
+            counts.get(i).continueFrom(states.get(i));
+    }
+
+    static long bytesOf(Query query) {
+        long bytes = 0;
+        for (Query.Item item : query.items()) bytes += NAME_BYTES + bytesOf(item.tags()) + bytesOf(item.types());
+        return bytes;
+    }
+
+    static long bytesOf(List<String> names) {
+        long bytes = 0;
+        for (String name : names) bytes += NAME_BYTES + 2L * name.length();
+        return bytes;
+    }
+}

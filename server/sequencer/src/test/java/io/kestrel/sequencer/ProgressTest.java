@@ -1,0 +1,144 @@
+package io.kestrel.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenClause;
+import io.kestrel.model.AppendResult.BrokenLimit;
+import io.kestrel.model.AppendResult.BrokenRule;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Conflict;
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No attempt has time for a tenth of the log, which keeps growing. Their resends still count it exactly. */
+class ProgressTest {
+    private static final int SOLD = 500;
+    private static final int POSITIONS_AN_ATTEMPT = 40;
+    private static final Query SALES = Query.typeAndTags("Sold", "show:1");
+    private static final Append SALE = Append.of(Event.of("Sold", "show:1"));
+
+    private final PlainLog log = new PlainLog();
+    private RuleSet rules = RuleSet.EMPTY;
+    private @Nullable Progress saved;
+
+    @BeforeEach
+    void sell() {
+        for (int i = 0; i < SOLD; i++) log.add(Append.of(Event.of("Seen", "show:1"), Event.of("Sold", "show:1")));
+    }
+
+    @Test
+    void aClauseThatJustHoldsCommits() {
+        Clause holds = new Clause(SALES, Position.START, SOLD);
+
+        assertThat(resend(SALE.onlyIf(holds, Clause.noneEver(Query.tagged("show:2")), holds)))
+                .isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void aClauseThatJustBreaksNamesThePositionThatBreaksIt() {
+        Append late = SALE.onlyIf(new Clause(SALES, Position.START, SOLD - 1), Clause.noneEver(Query.tagged("show:2")));
+
+        assertThat(resend(late)).isEqualTo(new Conflict(new BrokenClause(0, Position.of(2 * SOLD))));
+    }
+
+    @Test
+    void aLimitsBalanceIsExact() {
+        assertThat(((Declined) resend(SALE.within(Limit.atMost(SOLD, SALES)))).reason())
+                .isEqualTo(new BrokenLimit(0, "show:1", SOLD, SOLD));
+    }
+
+    @Test
+    void aRulesBalanceIsExact() {
+        rules = RuleSet.EMPTY.with(Rule.onPrefix("full", "show:", SOLD, "Sold"));
+
+        assertThat(((Declined) resend(SALE)).reason()).isEqualTo(new BrokenRule("full", "show:1", SOLD, SOLD));
+    }
+
+    @Test
+    void anotherRequestWithTheSameKeyTakesOverNothing() {
+        resend(SALE.onlyIf(Clause.noneEver(Query.tagged("show:2"))));
+
+        assertThat(resend(SALE.onlyIf(Clause.noneEver(SALES)))).isInstanceOf(Conflict.class);
+    }
+
+    private AppendResult resend(Append append) {
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            log.add(Append.of(Event.of("Seen", "show:1")));
+            Findings findings = new Findings(Group.of(append));
+            if (saved != null) findings.continueFrom(saved, rules);
+            History whole = log.asOf(log.head());
+            try {
+                findings.advance(new Hurried(whole, new AtomicLong(POSITIONS_AN_ATTEMPT)), rules);
+                return new Sequencer(whole, rules, WindowSize.of(1024), new RuleActivity())
+                        .admit(findings)
+                        .answers()
+                        .getFirst();
+            } catch (TooLate _) {
+                // It is sent again.
+            } finally {
+                saved = saved == null
+                        ? findings.progress()
+                        : findings.progress().orFurther(saved);
+            }
+        }
+        throw new AssertionError("it never settled");
+    }
+
+    private static final class TooLate extends RuntimeException {}
+
+    private record Hurried(History history, AtomicLong positionsLeft) implements History {
+        @Override
+        public long head() {
+            return history.head();
+        }
+
+        @Override
+        public long closedKeys() {
+            return history.closedKeys();
+        }
+
+        @Override
+        public History through(long position) {
+            return new Hurried(history.through(position), positionsLeft);
+        }
+
+        @Override
+        public long count(Query query, long after) {
+            return walking(after).count(query, after);
+        }
+
+        @Override
+        public long balance(String tag, List<String> taken, List<String> returned, long after) {
+            return walking(after).balance(tag, taken, returned, after);
+        }
+
+        @Override
+        public long newest(Query query, long after) {
+            return walking(after).newest(query, after);
+        }
+
+        @Override
+        public @Nullable AppendResult lookUp(String key) {
+            return history.lookUp(key);
+        }
+
+        private History walking(long after) {
+            if (positionsLeft.addAndGet(after - head()) < 0) throw new TooLate();
+            return history;
+        }
+    }
+}
