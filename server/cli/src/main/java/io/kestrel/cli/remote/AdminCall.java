@@ -62,7 +62,7 @@ final class AdminCall {
         try (ClientRuntime runtime = ClientRuntime.start(1);
                 NodeHandle node = connection.openNode(runtime, address)) {
             Admin admin = node.admin(connection.timeoutOr(DEFAULT_TIMEOUT));
-            Progress.during(() -> request.accept(admin), output, () -> what);
+            Progress.during(() -> SilenceWatch.during(() -> request.accept(admin), id, node), output, () -> what);
         } catch (InvalidRequestException e) {
             // The name of a field in a request means nothing to someone at the command line.
             throw CommandFailure.invalid(e.answer().message());

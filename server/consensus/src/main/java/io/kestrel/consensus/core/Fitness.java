@@ -25,6 +25,14 @@ final class Fitness {
         return env.now() < suspicionEndNanos ? Health.SUSPECT : Health.FIT;
     }
 
+    /**
+     * For the leader, which must not wait for a disk that is full or damaged as it would for an index. Such a disk may have no
+     * write pending, and so never stall. In an election it stays {@link Health#IMPAIRED}, since it can still vote.
+     */
+    Health healthAsFollower() {
+        return env.node().diskHealth() == Health.FIT ? health() : Health.STALLED;
+    }
+
     /** One slow write is no reason to give up the lead. But nobody should count on this node until it has returned. */
     boolean isWritingSlowly() {
         return env.node().pendingWriteNanos() > env.electionTimeoutNanos() / 2;

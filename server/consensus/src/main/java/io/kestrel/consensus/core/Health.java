@@ -7,7 +7,7 @@ public enum Health {
     SUSPECT,
     /** It can vote and store entries, but another should lead. */
     IMPAIRED,
-    /** A write has not returned. It can do neither. */
+    /** A write has not returned. It can do neither. To its leader, a voter also says this of a full or damaged disk. */
     STALLED;
 
     boolean canLead() {

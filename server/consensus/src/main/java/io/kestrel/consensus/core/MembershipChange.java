@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipChange {
     private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long NUDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int STORING_LIMIT_TIMEOUTS = 4;
 
     public enum Kind {
         ADD,
@@ -100,7 +101,7 @@ public final class MembershipChange {
         if (env.now() - stageNanos > SILENCE_LIMIT_NANOS) {
             tryLater(id + " stopped answering while it was catching up; add it again");
         } else if (response != null && response.health() == Health.STALLED) {
-            tryLater(id + "'s disk is stalled or full");
+            tryLater(id + "'s disk is stalled, full or damaged");
         } else if (leader.followers.isFit(id, fit -> fit.durableIndex() >= index)) {
             next(() -> {});
             then.run();
@@ -141,8 +142,28 @@ public final class MembershipChange {
             // change.
             next(() -> handOver(leader.followers.bestSuccessor(_ -> true), "no other voter is", this::end));
         } else {
-            changeVoters(rest);
+            next(() -> awaitStored(Long.MAX_VALUE, rest));
+            propose(Barrier.PLAIN, index -> onTick = () -> awaitStored(index, rest));
         }
+    }
+
+    /** A voter may answer heartbeats and yet store nothing, so the rest must first show that they could commit an entry. */
+    private void awaitStored(long index, List<String> rest) {
+        if (env.quorum().reached(Voters.of(rest), voter -> worthAsHolderOf(index, voter))) {
+            next(() -> {});
+            changeVoters(rest);
+        } else if (env.now() - stageNanos > STORING_LIMIT_TIMEOUTS * env.electionTimeoutNanos()) {
+            tryLater(
+                    "without %s, too few of %s store new entries. Remove a voter whose disk hangs or is full first, or let one that is behind catch up."
+                            .formatted(id, rest));
+        }
+    }
+
+    private @Nullable Standing worthAsHolderOf(long index, String voter) {
+        if (voter.equals(env.id()))
+            return env.raft().durableIndex() >= index ? env.rejoin().standing() : null;
+        HeartbeatResponse response = leader.followers.recent(voter);
+        return response != null && response.durableIndex() >= index ? leader.followers.worth(voter, response) : null;
     }
 
     private void transfer() {

@@ -72,7 +72,7 @@ public final class VoterCore {
                 before,
                 term,
                 env.raft().durableIndex(),
-                fitness.health(),
+                fitness.healthAsFollower(),
                 reachesFitMajority,
                 wellConnected,
                 env.now());

@@ -2,6 +2,8 @@ package io.kestrel.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.MembershipChange.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -112,6 +114,47 @@ class HungDiskScenariosTest {
             cluster.machines.forEach(Machine::cure);
             cluster.awaitHealth();
         });
+    }
+
+    /** With no clients, the disk has no write pending that would give it away. */
+    @ParameterizedTest
+    @CsvSource({"DISK_STALLED, true", "DISK_STALLED, false", "DISK_FULL, true", "DISK_FULL, false"})
+    void besideASickDiskOnlyThatVoterCanBeRemoved(Ailment ailment, boolean hasClients) {
+        var cluster = SimulatedCluster.of(1, 3);
+        Machine leader = cluster.leader();
+        Machine sick = cluster.followers().getFirst();
+        Machine healthy = cluster.followers().getLast();
+        cluster.hasClients = hasClients;
+        cluster.runFor(100);
+        ailment.strike(sick, cluster);
+
+        assertThat(cluster.awaitEnd(cluster.ask(leader, Kind.REMOVE, healthy.id)))
+                .isInstanceOfSatisfying(
+                        Completion.TryLater.class,
+                        refusal -> assertThat(refusal.reason()).contains("store new entries"));
+        cluster.hasClients = true;
+        assertThat(cluster.longestGapMillis(2000)).as(cluster::describe).isLessThan(100);
+        assertThat(cluster.awaitEnd(cluster.ask(leader, Kind.REMOVE, sick.id))).isEqualTo(Completion.DONE);
+    }
+
+    /** A full disk need have no write pending, so the refusal must not wait for one to stall. */
+    @Test
+    void aNewcomerWhoseDiskIsFullIsRefusedAndBlocksNoOtherChange() {
+        var cluster = SimulatedCluster.of(1, 3);
+        Machine leader = cluster.leader();
+        Machine follower = cluster.followers().getFirst();
+        Machine newcomer = cluster.newMachine();
+        newcomer.diskFull = true;
+
+        List<Completion> added = cluster.ask(leader, Kind.ADD, newcomer.id);
+
+        cluster.await("the refusal", 1000, () -> !added.isEmpty());
+        assertThat(added.getFirst())
+                .isInstanceOfSatisfying(
+                        Completion.TryLater.class,
+                        refusal -> assertThat(refusal.reason()).contains("full"));
+        assertThat(cluster.awaitEnd(cluster.ask(leader, Kind.TRANSFER, follower.id)))
+                .isEqualTo(Completion.DONE);
     }
 
     private static void restart(Machine machine) {

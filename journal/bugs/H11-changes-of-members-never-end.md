@@ -1,0 +1,28 @@
+# H11. Changes of members never ended
+
+## How it showed
+
+Adding a node whose disk was full never ended, and kept every other change of membership out. And `member add` went on
+waiting for a leader that had frozen, long after another had been elected.
+
+## Cause
+
+The leader gave up on a newcomer only if its disk was stalled. A full disk with no write pending was reported like an
+index that is being built, which is rightly waited for.
+
+The command's deadline is seven days, since a copy may take long, and a frozen machine closes no connection.
+
+## Fix
+
+A voter now tells its leader that it is stalled whenever its disk is full or damaged too. The message is as before.
+
+Every request that `AdminCall` makes, `verify` included, is watched by `SilenceWatch`. It asks the node for its status
+on the same connection, and ends the request after three misses in a row. A change of members then asks whoever leads.
+
+## Test
+
+`HungDiskScenariosTest.aNewcomerWhoseDiskIsFullIsRefusedAndBlocksNoOtherChange`, and `SilentNodeTest` on a real process.
+
+## Cost
+
+`verify` reports a node as not checked if that node answers no status call for 15 seconds.
