@@ -27,6 +27,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
+import io.kestrel.node.api.Administration.DiskSpace;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.PingResponse;
@@ -50,7 +51,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A list of events behind a lock, with tiny pages and a few levers for the tests of the servers. */
-final class MemoryStore implements EventStore, Administration {
+public final class MemoryStore implements EventStore, Administration {
     static final int PAGE_EVENTS = 3;
     static final Member SELF = new Member("n1", "peer:1", "grpc:1", "http:1", true);
 

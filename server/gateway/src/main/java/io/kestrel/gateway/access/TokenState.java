@@ -4,6 +4,8 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One token's standing. Every call made with the token shares it, so a change reaches open streams at once. */
@@ -11,7 +13,8 @@ public final class TokenState {
     /** For where no token is asked for. */
     public static final TokenState ANYONE = new TokenState("a caller with no token", Grant.ADMIN);
 
-    private volatile String holder;
+    private final Set<Runnable> onRevoked = ConcurrentHashMap.newKeySet();
+ private volatile String holder;
     private volatile @Nullable Grant grant;
 
     private TokenState(String holder, Grant grant) {
@@ -32,6 +35,25 @@ public final class TokenState {
         return grant instanceof Grant held && held.compareTo(needed) >= 0;
     }
 
+    /** For good: if its line comes back, that makes another state. */
+    public boolean isRevoked() {
+        return grant == null;
+    }
+
+    /** Runs {@code observer} at most once, on any thread. */
+    public void whenRevoked(Runnable observer) {
+        onRevoked.add(observer);
+        if (isRevoked()) tell(observer);
+    }
+
+    public void forget(Runnable observer) {
+        onRevoked.remove(observer);
+    }
+
+    private void tell(Runnable observer) {
+        if (onRevoked.remove(observer)) observer.run();
+    }
+
     /** Costs one volatile read. */
     void require(Grant needed) {
         Grant held = grant;
@@ -47,6 +69,7 @@ public final class TokenState {
     void change(@Nullable Token token) {
         if (token != null) holder = holderOf(token);
         grant = token == null ? null : token.grant();
+ if (token == null) onRevoked.forEach(this::tell);
     }
 
     private static String holderOf(Token token) {

@@ -7,7 +7,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private static final int CONNECTION_BYTES = 16 << 10;
     /** About the most that either server writes to a socket that takes no more. */
     private static final int UNWRITTEN_BYTES = 192 << 10;
+
+    /** A client whose token has been revoked may show its successor on the same connection. */
+    private static final long REVOKED_GRACE_SECONDS = 2;
 
     /** @param streams for what stays open, and is apart so that no crowd of subscribers can get an append refused */
     record Shares(Share requests, Share streams) {
@@ -33,9 +38,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private final Map<TokenState, Shares> sharesByToken = HashMap.newHashMap(1);
     private final Shares anonymous;
     private Shares shares;
-    /** The first token that had room for it. */
+    /** The first token that had room for it, until that is revoked. */
     private @Nullable TokenState owner;
 
+    private Runnable onRevoked = () -> {};
+    private BooleanSupplier awaitsAnswer = () -> false;
     private Charge connection = Charge.NONE;
     private Charge unwritten = Charge.NONE;
 
@@ -53,11 +60,12 @@ public final class Client extends ChannelInboundHandlerAdapter {
     /** From now on it spends this token's part of the account. Returns false if that has no room for another connection. */
     public boolean identify(TokenState token) {
         shares = sharesByToken.computeIfAbsent(token, admission::newShares);
-        if (owner != null) return true;
-        connection.release();
-        connection = shares.requests().open();
-        if (connection.tryGrow(CONNECTION_BYTES) && admission.connections().tryOpen(token)) owner = token;
-        return owner != null;
+        return hasOwner() || tryHandTo(token, shares);
+    }
+
+    /** @param condition whether the node is working on a request, which is answered even if its token is revoked */
+    public void awaitsAnswerWhile(BooleanSupplier condition) {
+        awaitsAnswer = condition;
     }
 
     public Share requests() {
@@ -66,6 +74,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     Share streams() {
         return shares.streams();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        onRevoked = () -> closeUnlessOwned(context);
     }
 
     @Override
@@ -79,11 +92,52 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        if (owner != null) admission.connections().close(owner);
-        connection.release();
+        disown();
         unwritten.release();
         anonymous.close();
         sharesByToken.values().forEach(Shares::close);
+    }
+
+    private boolean hasOwner() {
+        return owner != null && !owner.isRevoked();
+    }
+
+    private boolean tryHandTo(TokenState token, Shares itsShares) {
+        Charge room = itsShares.requests().open();
+        if (token.isRevoked() || !room.tryGrow(CONNECTION_BYTES) || !admission.connections().tryOpen(token)) {
+            room.release();
+            return false;
+        }
+        disown();
+        owner = token;
+        connection = room;
+        token.whenRevoked(onRevoked);
+        return true;
+    }
+
+    private void disown() {
+        if (owner == null) return;
+        owner.forget(onRevoked);
+        admission.connections().close(owner);
+        connection.release();
+        owner = null;
+    }
+
+    /** From any thread. Otherwise a revoked token would keep its connections for as long as its holder liked. */
+    private void closeUnlessOwned(ChannelHandlerContext context) {
+        Runnable check = () -> {
+            if (context.isRemoved() || hasOwner()) return;
+            for (var shown : sharesByToken.entrySet()) {
+                if (tryHandTo(shown.getKey(), shown.getValue())) return;
+            }
+            if (awaitsAnswer.getAsBoolean()) closeUnlessOwned(context);
+            else context.close();
+        };
+        try {
+            context.executor().schedule(check, REVOKED_GRACE_SECONDS, TimeUnit.SECONDS);
+        } catch (RejectedExecutionException _) {
+            // The gateway has closed, and the connection with it.
+        }
     }
 
     private void closeUnlessItReads(ChannelHandlerContext context, Charge since) {

@@ -122,7 +122,12 @@ final class Exchange implements GrpcStream.Listener {
     }
 
     @Override
-    public void onEnd() {
+ public boolean awaitsAnswer() {
+ return inFlight > 0;
+}
+
+@Override
+ public void onEnd() {
         ended = true;
         while (backlog.poll() instanceof Message message) message.charge().release();
         replies.close();

@@ -107,11 +107,7 @@ public final class GrpcServer implements AutoCloseable {
             if (!GrpcHeaders.isGrpc(headers))
                 throw unimplemented("this port speaks gRPC; JSON is on the node's other port");
             if (method == null) throw unimplemented("no such method; use this server's .proto files");
-            Permit permit = tokens.check(name, GrpcHeaders.authorization(headers), stream.connection().channel);
-            if (!stream.client().identify(permit.token())) {
-                stream.connection().goAway();
-                throw AdmissionControl.overloaded();
-            }
+            Permit permit = tokens.check(name, GrpcHeaders.authorization(headers), stream.connection());
             permit.require();
             if (!encoding.equals("identity") && !encoding.equals("gzip"))
                 throw unimplemented("compress with gzip, or not at all");

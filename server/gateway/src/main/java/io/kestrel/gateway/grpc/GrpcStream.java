@@ -42,6 +42,11 @@ final class GrpcStream {
         /** Some of what was unsent has left. */
         default void onSent() {}
 
+        /** Whether the node is working on a request of this call. */
+        default boolean awaitsAnswer() {
+            return false;
+        }
+
         /** The status has been sent, or the client has gone. */
         void onEnd();
     }
@@ -98,6 +103,10 @@ final class GrpcStream {
     /** What the arrays of its unsent messages hold, which may be far more than is left to send. */
     long heldBytes() {
         return heldBytes.get();
+    }
+
+    boolean awaitsAnswer() {
+        return listener != null && listener.awaitsAnswer();
     }
 
     /** From any thread. */

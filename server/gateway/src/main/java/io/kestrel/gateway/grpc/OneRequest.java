@@ -104,7 +104,12 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     }
 
     @Override
-    public void onEnd() {
+ public boolean awaitsAnswer() {
+ return call != null && stream.heldBytes() == 0;
+}
+
+@Override
+ public void onEnd() {
         if (call != null) call.end();
     }
 

@@ -4,8 +4,8 @@ import io.kestrel.gateway.access.AccessControl;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.TokenState;
+import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.InvalidRequestException;
-import io.netty.channel.Channel;
 import java.net.SocketAddress;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +41,15 @@ final class TokenCheck {
         this.accessControl = accessControl;
     }
 
-    Permit check(String method, @Nullable String authorization, Channel connection) {
-        SocketAddress from = connection.remoteAddress();
+    Permit check(String method, @Nullable String authorization, Http2Connection connection) {
+ SocketAddress from = connection.channel.remoteAddress();
         TokenState token = identify(authorization, method, from);
-        accessControl.preAuthLimiter().admit(connection);
+        if (!connection.client.identify(token)) {
+            // It stays a stranger, since it may never read this.
+            connection.goAway();
+            throw AdmissionControl.overloaded();
+        }
+        accessControl.preAuthLimiter().admit(connection.channel);
         return new Permit(token, NEEDS.getOrDefault(method, Grant.ADMIN), method, from, accessControl.audit());
     }
 

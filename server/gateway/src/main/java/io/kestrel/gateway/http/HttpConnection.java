@@ -53,6 +53,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private @Nullable Call call;
     private boolean answering;
+/** Whether the end of the answer waits only for the client to read it. */
+ private volatile boolean written;
 
     HttpConnection(
             Channel channel, Client client, AccessControl accessControl, AdmissionControl admission, Router router) {
@@ -64,6 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.lane = FairScheduler.of(channel.eventLoop(), LoadShedder::forConnectionPools)
                 .newLane();
         this.headMeter = new HeadMeter(client::requests);
+ client.awaitsAnswerWhile(() -> call != null && !written && channel.isWritable());
     }
 
     HeadMeter headMeter() {
@@ -129,8 +132,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             accessControl.sites().check(head);
             upload.identifiedAs(accessControl.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
-            accessControl.preAuthLimiter().admit(channel);
             hasRoom = client.identify(upload.token());
+            // One that its token has no room for stays a stranger, since it may never read its refusal.
+            if (hasRoom) accessControl.preAuthLimiter().admit(channel);
         } catch (InvalidRequestException denial) {
             if (router.needsNoToken(head)) {
                 upload.identifiedAs(TokenState.ANYONE);
@@ -166,6 +170,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(waiting.isEmpty());
         if (next == null) return;
         answering = true;
+ written = false;
 
         // A busy loop is late to its sockets too, so a wait begins when the kernel has the request.
         long nowNanos = System.nanoTime();
@@ -190,7 +195,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         // An HTTP/1.0 client knows no chunks, so only the close can end a long answer.
         boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
         boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
-        var response = new Response(channel, modern, written -> written.addListener(_ -> onAnswered(keepOpen)));
+        var response = new Response(channel, modern, lastWrite -> {
+ written = true;
+ lastWrite.addListener(_ -> onAnswered(keepOpen));
+});
         if (!keepOpen) response.header("Connection", "close");
         try {
             if (shed) throw AdmissionControl.waitedTooLong();

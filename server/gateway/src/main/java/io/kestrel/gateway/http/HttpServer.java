@@ -62,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
                 channel -> initChannel(channel, accessControl, admission, router)));
     }
 
-    private static void initChannel(
+    static void initChannel(
             Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
         ServerTls tls = accessControl.tls();
         if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
