@@ -23,6 +23,9 @@ public final class RequestParser {
     private static final int MOST_FIELDS =
             Limits.EVENTS_PER_APPEND * (Limits.TAGS_PER_EVENT + Limits.METADATA_ENTRIES + 16);
 
+    /** An unknown field is kept in a tree, with a list of its values. So is each group, which takes only two bytes. */
+    private static final int FIELDS_PER_UNKNOWN = 6;
+
     private final boolean large;
     private int messages;
     private int fields;
@@ -44,7 +47,7 @@ public final class RequestParser {
             var counter = new RequestParser(length > AdmissionControl.LARGE_REQUEST_BYTES);
             CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
             in.pushLimit(length);
-            counter.count(prototype.getDescriptorForType(), in);
+            counter.count(prototype.getDescriptorForType(), in, false);
             if (!charge.tryGrow(Charge.ofRequest(length, (long) counter.fields + counter.messages)))
                 throw AdmissionControl.overloaded();
             return (M) prototype.getParserForType().parseFrom(bytes, offset, length);
@@ -61,33 +64,40 @@ public final class RequestParser {
     }
 
     /** Two bytes can encode an object of a hundred, so a request is counted before anything is built from it. */
-    private void count(Descriptor type, CodedInputStream in) throws IOException {
+    private void count(Descriptor type, CodedInputStream in, boolean inEntry) throws IOException {
         for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-            int number = WireFormat.getTagFieldNumber(tag);
-            FieldDescriptor field = type.findFieldByNumber(number);
+            FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
             if (field == null || field.getLiteType().getWireType() != WireFormat.getTagWireType(tag)) {
-                if (!large) {
-                    // Whoever reads the message says better what is wrong with it, and may not mind.
-                    fields += in.getBytesUntilLimit() / 2;
-                    in.skipRawBytes(in.getBytesUntilLimit());
-                    return;
-                }
-                throw InvalidRequestException.malformed(
-                        "#" + number, "is no field of " + type.getFullName() + "; use this server's .proto files");
+                countUnknown(type, tag, in);
+                continue;
             }
-            boolean nested = field.getType() == FieldDescriptor.Type.MESSAGE && !isMetadataEntry(field);
-            if (++fields > MOST_FIELDS || (nested && ++messages > MOST_MESSAGES)) {
+            boolean nested = field.getType() == FieldDescriptor.Type.MESSAGE;
+            boolean isEntry = nested && isMetadataEntry(field);
+            // An entry counts as one field, with its name and its value.
+            if ((!inEntry && ++fields > MOST_FIELDS) || (nested && !isEntry && ++messages > MOST_MESSAGES)) {
                 throw InvalidRequestException.tooLarge(
                         field.getName(), "has more entries than a request may hold; split it");
             }
             if (nested) {
                 int outer = in.pushLimit(in.readRawVarint32());
-                count(field.getMessageType(), in);
+                count(field.getMessageType(), in, isEntry);
                 in.popLimit(outer);
             } else {
                 in.skipField(tag);
             }
         }
+    }
+
+    /** In a small request, whoever reads the message says better what is wrong with it, and may not mind. */
+    private void countUnknown(Descriptor type, int tag, CodedInputStream in) throws IOException {
+        if (large) {
+            throw InvalidRequestException.malformed(
+                    "#" + WireFormat.getTagFieldNumber(tag), "is no field of " + type.getFullName() + "; use this server's .proto files");
+        }
+        int start = in.getTotalBytesRead();
+        in.skipField(tag);
+        boolean isGroup = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP;
+        fields += FIELDS_PER_UNKNOWN * (1 + (isGroup ? (in.getTotalBytesRead() - start) / 2 : 0));
     }
 
     private static boolean isMetadataEntry(FieldDescriptor field) {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.umadb;
 
+import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import java.security.MessageDigest;
@@ -26,7 +27,7 @@ final class ResendKey {
         if (events.isEmpty() || events.stream().anyMatch(event -> event.id() == null)) return null;
         boolean once = condition == null
                 ? events.stream().noneMatch(event -> NIL.equals(event.id()))
-                : events.stream().anyMatch(condition.query()::matches);
+                : AnyMatch.among(events, condition.query());
         return once ? "umadb:" + events.getFirst().id() + ":" + digest(request) : null;
     }
 

@@ -43,15 +43,17 @@ record Tracking(String source, long position) {
     }
 
     List<Event> stamp(List<Event> events) {
-        return (events.isEmpty() ? List.of(Event.of(RESERVED)) : events)
-                .stream().map(this::stamp).toList();
+        // Made once, since the request has paid for only one copy of its source.
+        String tag = tag(source);
+        String entry = Long.toUnsignedString(position) + ":" + source;
+        return (events.isEmpty() ? List.of(Event.of(RESERVED)) : events).stream().map(event -> stamp(event, tag, entry)).toList();
     }
 
-    private Event stamp(Event event) {
+    private static Event stamp(Event event, String tag, String entry) {
         List<String> tags = new ArrayList<>(event.tags());
-        tags.add(tag(source));
+        tags.add(tag);
         Map<String, String> metadata = new HashMap<>(event.metadata());
-        metadata.put(RESERVED, Long.toUnsignedString(position) + ":" + source);
+        metadata.put(RESERVED, entry);
         return new Event(event.type(), tags, event.data(), event.id(), metadata);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.umadb;
 
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -10,6 +11,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
@@ -41,6 +43,8 @@ final class UmaAppend {
                         request.getTrackingInfo().getPosition())
                 : null;
         this.condition = request.hasCondition() ? UmaWire.clause(request.getCondition()) : null;
+        // Before anything is done with them whose cost only the limits bound.
+        if (!events.isEmpty()) Limits.validate(Append.of(events));
         this.key = Objects.requireNonNullElseGet(ResendKey.of(request, events, condition), Keys::next);
     }
 
