@@ -17,13 +17,12 @@ final class EventStream {
     private static final String LAST_EVENT_ID = "Last-Event-ID";
 
     private final Response response;
-    private final JsonOut out;
     private final boolean progressAsEvents;
 
     private EventStream(Response response, boolean progressAsEvents) {
         this.response = response;
-        this.out = response.stream("text/event-stream; charset=utf-8");
         this.progressAsEvents = progressAsEvents;
+ response.stream("text/event-stream; charset=utf-8");
     }
 
     static void serve(Request request, Call call, Response response) {
@@ -47,6 +46,10 @@ final class EventStream {
     }
 
     private void send(Delivery delivery) {
+ response.piece(out -> write(delivery, out));
+}
+
+ private void write(Delivery delivery, JsonOut out) {
         List<StoredEvent> events = delivery.events();
         for (StoredEvent event : events)
             out.raw("id: " + event.position() + "\ndata: ").event(event).raw("\n\n");
@@ -57,7 +60,5 @@ final class EventStream {
                             ? "event: progress\nid: " + through + "\ndata: {\"through\":" + through + "}\n\n"
                             : ": progress " + through + "\n\n");
         }
-        out.flush();
-        response.flush();
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.gateway.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
@@ -25,8 +26,11 @@ final class JsonOut {
     private static final DateTimeFormatter TIMESTAMP = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+    private static final int SPARE_BUFFERS = 32;
+ private static final JsonFactory FACTORY = JsonFactory.builder()
+            // By default each thread keeps its buffers, and each subscriber has a thread.
+.recyclerPool(JsonRecyclerPools.newBoundedPool(SPARE_BUFFERS))
+.disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
             .build()
             .setRootValueSeparator("");
@@ -86,10 +90,6 @@ final class JsonOut {
 
     JsonOut raw(String text) {
         return write(() -> json.writeRaw(text));
-    }
-
-    void flush() {
-        write(json::flush);
     }
 
     void close() {

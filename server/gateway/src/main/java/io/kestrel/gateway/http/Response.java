@@ -75,15 +75,22 @@ final class Response {
     }
 
     /** Starts a body that never ends. */
-    JsonOut stream(String contentType) {
+ void stream(String contentType) {
         header("Content-Type", contentType);
         header("Cache-Control", "no-cache");
-        return new JsonOut(body);
+    }
+
+    /** Sends the next piece of such a body. No buffer is kept until the next, which may be long in coming. */
+    void piece(Consumer<JsonOut> content) {
+        JsonOut out = new JsonOut(body);
+        content.accept(out);
+        out.close();
+        flush();
     }
 
     /** Sends what has been written so far. */
-    void flush() {
-        if (!begun) {
+    private void flush() {
+ if (!begun) {
             begun = true;
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
             if (chunksAllowed) HttpUtil.setTransferEncodingChunked(head, true);
@@ -129,7 +136,7 @@ final class Response {
     }
 
     private final class Body extends OutputStream {
-        private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(256);
+        private ByteArrayOutputStream buffer = new ByteArrayOutputStream(0);
 
         @Override
         public void write(int b) {
@@ -144,7 +151,8 @@ final class Response {
 
         ByteBuf take() {
             ByteBuf bytes = Unpooled.wrappedBuffer(buffer.toByteArray());
-            buffer.reset();
+ // Resetting it would keep its largest size for as long as the answer lasts.
+ buffer = new ByteArrayOutputStream(0);
             return bytes;
         }
     }
