@@ -3,6 +3,8 @@ package io.kestrel.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Event;
+import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.Wire;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -34,6 +36,19 @@ class HeldMemoryTest extends GatewayTest {
         long before = liveHeapBytes();
         for (int i = 0; i < 200; i++) subscribeAndCatchUp();
         assertThat(liveHeapBytes() - before).isLessThan(gateway.bytesInFlight() + SLACK_BYTES);
+    }
+
+    @Test
+    void cancelledLookUpsPayForTheThreadsThatStillWait() {
+        int calls = 200;
+        var stub = StoreGrpc.newFutureStub(connect());
+        for (int i = 1; i <= calls; i++) {
+            var call = stub.lookUp(Wire.LookUp.newBuilder().setKey("Held").build());
+            int sent = i;
+            await("it to wait", () -> store.heldLookUps.get() == sent);
+            call.cancel(true);
+        }
+        assertThat(gateway.bytesInFlight()).isGreaterThan(calls * 4096L);
     }
 
     private void subscribeAndCatchUp() throws IOException {

@@ -61,6 +61,8 @@ public final class MemoryStore implements EventStore, Administration {
     final AtomicInteger subscriptionsOpened = new AtomicInteger();
     final AtomicInteger pagesRead = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
+/** Look-ups of the key "Held", which wait for {@link #release}. */
+ final AtomicInteger heldLookUps = new AtomicInteger();
     final List<String> adminSteps = new CopyOnWriteArrayList<>();
     final List<Consistency> consistencies = new CopyOnWriteArrayList<>();
     /** Appends whose first event has the type "Held" wait for this. */
@@ -156,6 +158,10 @@ public final class MemoryStore implements EventStore, Administration {
 
     @Override
     public synchronized CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
+        if (key.equals("Held")) {
+            heldLookUps.incrementAndGet();
+            return release.thenApply(_ -> new KeyLookup(Position.START, null));
+        }
         Committed committed = keys.get(key);
         return snapshot(consistency, caller).thenApply(snapshot -> new KeyLookup(snapshot.head(), committed));
     }

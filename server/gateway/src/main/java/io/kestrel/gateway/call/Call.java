@@ -51,8 +51,10 @@ public final class Call {
     private static final long RESEND_NANOS = 20_000_000;
     private static final long LONGEST_SILENCE_NANOS = 1_000_000_000;
 
-    /** A virtual thread, and the little that is encoded but not yet sent. */
-    private static final int STREAM_BYTES = 16 << 10;
+    /** A virtual thread and its stack, which may wait in the store long after the client has gone. */
+    private static final int THREAD_BYTES = 6 << 10;
+    /** The little that is encoded but not yet sent. */
+    private static final int STREAM_BYTES = 10 << 10;
     /** The node keeps each tag and type of a subscription in a table. */
     private static final int SUBSCRIBED_NAME_BYTES = 128;
 
@@ -99,8 +101,12 @@ public final class Call {
         this.writable = writable;
     }
 
-    /** @param onShed runs in place of {@code work} if the node is so overloaded that its thread starts late */
+    /** @param onShed runs in place of {@code work} if there is no room for its thread, or that starts late */
     public void start(Runnable work, Consumer<RuntimeException> onShed) {
+        if (!caller.charge().tryGrow(THREAD_BYTES)) {
+            onShed.accept(AdmissionControl.overloaded());
+            return;
+        }
         caller.charge().retain();
         Thread worker =
                 admission.newThread(() -> run(work), () -> run(() -> onShed.accept(AdmissionControl.waitedTooLong())));
