@@ -18,6 +18,13 @@ public final class AnswerSize {
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
     private static final int RULE_OVERHEAD_BYTES = 128;
+ private static final int SHORT_MEMBERS = 64;
+ private static final int SHORT_BYTES = 8 << 10;
+
+    /** So much of the names in a group's Declined answers is not charged, so that a lone append always learns its own. */
+    private static final int FREE_DECLINED_BYTES = 16 << 10;
+
+    private static final AppendResult NO_ROOM = new AppendResult.Unknown("this node has no room for the answer now; send the append again with the same key");
 
     private AnswerSize() {}
 
@@ -32,7 +39,27 @@ public final class AnswerSize {
     }
 
     /** @param answers to the members of a group */
-    public static long ofMissed(List<?> answers) {
+    public static long ofAppends(List<?> answers) {
+        return ofMissed(answers) + Math.max(0, ofDeclined(answers) - FREE_DECLINED_BYTES);
+    }
+
+    /** Whether the answers are so few and so small that, even as JSON, they need no pacing. */
+    public static boolean areShort(List<AppendResult> answers) {
+        return answers.size() <= SHORT_MEMBERS && ofMissed(answers) + ofDeclined(answers) <= SHORT_BYTES;
+    }
+
+    /** A key that was closed earlier brings its reason from the log, and the request has not paid for that. */
+    private static long ofDeclined(List<?> answers) {
+        long bytes = 0;
+        for (int i = 0; i < answers.size(); i++) {
+            if (!(answers.get(i) instanceof AppendResult.Declined declined) || !declined.duplicate()) continue;
+            bytes += Limits.utf8Bytes("tag", declined.tag());
+            if (declined.reason() instanceof AppendResult.BrokenRule broken) bytes += broken.rule().length();
+        }
+        return bytes;
+    }
+
+    private static long ofMissed(List<?> answers) {
         long bytes = 0;
         for (int i = 0; i < answers.size(); i++) {
             if (answers.get(i) instanceof AppendResult.Conflict conflict && conflict.missed() != null)
@@ -41,16 +68,19 @@ public final class AnswerSize {
         return bytes;
     }
 
-    /** The same answers, with the missed events of each Conflict cut short to none. */
-    public static List<AppendResult> withoutMissed(List<?> answers) {
-        return answers.stream()
-                .map(answer -> answer instanceof AppendResult.Conflict conflict && conflict.missed() != null
-                        ? new AppendResult.Conflict(
-                                conflict.cause(),
-                                new AppendResult.Missed(
-                                        List.of(), conflict.missed().head(), true))
-                        : (AppendResult) answer)
-                .toList();
+    /**
+     * The same answers without what there was no room for. A Conflict's missed events are cut short to none. A Declined from
+     * the log becomes Unknown and not Refused, since its key is closed, and a resend learns why.
+     */
+    public static List<AppendResult> cutShort(List<?> answers) {
+        boolean keepsDeclined = ofDeclined(answers) <= FREE_DECLINED_BYTES;
+        return answers.stream().map(answer -> cutShort((AppendResult) answer, keepsDeclined)).toList();
+    }
+
+    private static AppendResult cutShort(AppendResult answer, boolean keepsDeclined) {
+        if (answer instanceof AppendResult.Conflict conflict && conflict.missed() != null)
+            return new AppendResult.Conflict(conflict.cause(), new AppendResult.Missed(List.of(), conflict.missed().head(), true));
+        return !keepsDeclined && answer instanceof AppendResult.Declined declined && declined.duplicate() ? NO_ROOM : answer;
     }
 
     static long of(RuleList page) {

@@ -114,6 +114,14 @@ public final class Call {
         worker.start();
     }
 
+    /** For sending a long answer that stands, and so is never shed. It waits in {@link #awaitReader}. */
+    public void finishOnThread(Runnable work) {
+        caller.charge().retain();
+        Thread worker = Thread.ofVirtual().name("kestrel-answer").unstarted(() -> run(work));
+        thread = worker;
+        worker.start();
+    }
+
     private void run(Runnable work) {
         try {
             work.run();
@@ -336,13 +344,22 @@ public final class Call {
     }
 
     public void awaitWritable() {
+        awaitWritable(this::requireOpen);
+    }
+
+    /** Like {@link #awaitWritable()}, for an answer that is owed even if the token has been revoked since. */
+    public void awaitReader() {
+        awaitWritable(this::requireClient);
+    }
+
+    private void awaitWritable(Runnable check) {
         awaitingRoom = true;
         while (!writable.getAsBoolean()) {
-            requireOpen();
+            check.run();
             LockSupport.park(this);
         }
         awaitingRoom = false;
-        requireOpen();
+        check.run();
     }
 
     private boolean offer(Delivery delivery, PagePool.Slot slot, Consumer<Delivery> sink) {
@@ -357,9 +374,9 @@ public final class Call {
         return admission.append(group, caller).handle((answers, failure) -> {
             try {
                 if (failure != null) return group.answerAll(AdmissionControl.unknownAfter(failure));
-                return AnswerSize.tryCharge(charge, AnswerSize.ofMissed(answers))
+                return AnswerSize.tryCharge(charge, AnswerSize.ofAppends(answers))
                         ? answers
-                        : AnswerSize.withoutMissed(answers);
+                        : AnswerSize.cutShort(answers);
             } finally {
                 charge.release();
             }
@@ -396,7 +413,11 @@ public final class Call {
                     "this reader fell behind while the node was short of memory; resume after the last position received",
                     Duration.ofSeconds(1));
         }
-        if (ended.isDone()) throw new UnavailableException("the call was cancelled", Duration.ZERO);
+        requireClient();
+}
+
+ private void requireClient() {
+ if (ended.isDone()) throw new UnavailableException("the call was cancelled", Duration.ZERO);
     }
 
     private void markAnswered() {

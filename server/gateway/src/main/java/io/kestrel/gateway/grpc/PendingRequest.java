@@ -131,13 +131,13 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     private void record(@Nullable Object outcome, @Nullable Throwable error) {
         answerBytes = outcome instanceof ReadResult read
                 ? AnswerSize.of(read)
-                : outcome instanceof List<?> answers ? AnswerSize.ofMissed(answers) : 0;
+                : outcome instanceof List<?> answers ? AnswerSize.ofAppends(answers) : 0;
         failure = error;
         result = outcome;
         if (AnswerSize.tryCharge(charge, answerBytes)) return;
         // A read can be refused, but an append's answer stands.
         answerBytes = 0;
-        result = outcome instanceof List<?> answers ? AnswerSize.withoutMissed(answers) : null;
+        result = outcome instanceof List<?> answers ? AnswerSize.cutShort(answers) : null;
         if (result == null) failure = AdmissionControl.overloaded();
     }
 

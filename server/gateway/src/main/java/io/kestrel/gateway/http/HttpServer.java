@@ -9,6 +9,7 @@ import io.kestrel.gateway.call.Transport;
 import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.node.api.Administration;
 import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -24,6 +25,8 @@ public final class HttpServer implements AutoCloseable {
 
     private static final int LONGEST_HEADERS_BYTES = 32 << 10;
     private static final int IDLE_SECONDS = 300;
+    /** What a socket has not taken is charged only once the connection is unwritable, so that must be soon. */
+    private static final WriteBufferWaterMark UNCHARGED_WRITES = new WriteBufferWaterMark(4 << 10, 8 << 10);
 
     private final Channel listener;
 
@@ -64,7 +67,8 @@ public final class HttpServer implements AutoCloseable {
 
     static void initChannel(
             Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
-        ServerTls tls = accessControl.tls();
+        channel.config().setWriteBufferWaterMark(UNCHARGED_WRITES);
+ ServerTls tls = accessControl.tls();
         if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
         Client client = admission.newClient();
         var connection = new HttpConnection(channel, client, accessControl, admission, router);

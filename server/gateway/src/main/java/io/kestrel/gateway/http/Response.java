@@ -1,7 +1,10 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.AnswerSize;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.UnavailableException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,6 +23,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -117,6 +121,22 @@ final class Response {
     /** For an outcome that never fails. */
     <T> void when(CompletableFuture<T> outcome, Consumer<T> answer) {
         outcome.thenAcceptAsync(answer, channel.eventLoop());
+    }
+
+    /** Runs {@code send} for the answers to an append. Long ones are encoded on a thread, only as fast as the client reads. */
+    void appended(List<AppendResult> answers, Call call, Runnable send) {
+        if (AnswerSize.areShort(answers)) {
+            send.run();
+            return;
+        }
+        awaitWritable = call::awaitReader;
+        call.finishOnThread(() -> {
+            try {
+                send.run();
+            } catch (UnavailableException _) {
+                // The client has gone.
+            }
+        });
     }
 
     void paceBy(Call call) {

@@ -53,7 +53,7 @@ final class StoreRoutes {
                 call.start(
                         () -> sendKeyReused((AppendResult.Invalid) answer, append.key(), call, response),
                         _ -> HttpAnswers.sendKeyReused(response, (AppendResult.Invalid) answer, null));
-            else HttpAnswers.send(response, answer, append.key());
+            else response.appended(List.of(answer), call, () -> HttpAnswers.send(response, answer, append.key()));
         });
     }
 
@@ -86,7 +86,7 @@ final class StoreRoutes {
                     Request.IDEMPOTENCY_KEY, "cannot stand for a whole group; give each member its own key");
         }
         Group group = request.json(FromJson::group);
-        response.when(call.submit(group), answers -> HttpAnswers.send(response, group, answers));
+        response.when(call.submit(group), answers -> response.appended(answers, call, () -> HttpAnswers.send(response, group, answers)));
     }
 
     private static void read(FromJson.ReadRequest read, Call call, Response response) {
