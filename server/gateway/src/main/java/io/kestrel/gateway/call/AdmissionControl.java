@@ -4,6 +4,7 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.TokenState;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
@@ -57,6 +58,7 @@ public final class AdmissionControl {
 
     private final ConnectionLimit connections = new ConnectionLimit(Transport.mostConnections());
     private final PagePool pages;
+ private final ContactCheck contact;
     private final AtomicLong clients = new AtomicLong();
     private final LongAdder unanswered = new LongAdder();
     private final LongAdder shed = new LongAdder();
@@ -78,6 +80,8 @@ public final class AdmissionControl {
         this.memory = store.memory();
         this.anonymous = new Groups(memory, false);
         this.pages = new PagePool(memory.newGroup(false));
+ long ownClient = clients.incrementAndGet();
+ this.contact = new ContactCheck(() -> store.snapshot(Consistency.FRESH, Caller.within(ownClient, ContactCheck.INTERVAL)));
     }
 
     public EventStore store() {
@@ -88,7 +92,11 @@ public final class AdmissionControl {
         return connections;
     }
 
-    PagePool pages() {
+    ContactCheck contact() {
+ return contact;
+}
+
+ PagePool pages() {
         return pages;
     }
 

@@ -291,9 +291,12 @@ public final class Call {
         }
     }
 
-    /** Runs {@code onOpen} once the node has reached {@code after}, then delivers until it throws. */
+    /**
+     * Runs {@code onOpen} once the node has reached {@code after}, then delivers until it throws. It is for clients that move
+     * to another node only when their stream ends, so it throws too if this node has lost the cluster.
+     */
     public void subscribe(Query query, Position after, Runnable onOpen, Consumer<Delivery> sink) {
-        subscribe(query, after, onOpen, sink, null);
+        subscribe(query, after, onOpen, sink.andThen(new StallWatch(admission.contact(), after)), null);
     }
 
     /** @param liveSink never blocks, so the node's own thread may give it new events. The two are never called at once. */

@@ -1,0 +1,29 @@
+package io.kestrel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.gateway.umadb.DCBGrpc;
+import io.kestrel.gateway.umadb.Uma;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class CutOffSubscriptionTest extends GatewayTest {
+    @Test
+    void subscriptionsOverHttpAndUmaDbEndOnANodeThatHasLostTheCluster() throws IOException {
+        var uma = DCBGrpc.newBlockingStub(connect()).subscribe(Uma.SubscribeRequest.getDefaultInstance());
+        try (Socket socket = rawHttp("GET /v1/subscribe HTTP/1.1\r\n\r\n")) {
+            await("both to open", () -> store.openSubscriptions.get() == 2);
+            // Fresh reads fail from now on, while open subscriptions go on reporting their progress.
+            store.ready = false;
+
+            await("both to end", () -> store.openSubscriptions.get() == 0);
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).startsWith("HTTP/1.1 200");
+            assertThatThrownBy(uma::hasNext).hasMessageStartingWith("UNAVAILABLE").hasMessageContaining("resume");
+        }
+    }
+}
