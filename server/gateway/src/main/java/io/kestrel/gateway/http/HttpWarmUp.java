@@ -78,15 +78,17 @@ final class HttpWarmUp {
         shares.forEach(Future::syncUninterruptibly);
     }
 
-    private static void ask(Consumer<Channel> initializer) {
+    /** On a node that is paused or starved it may be refused like any request, or not be served yet, which does no harm. */
+    static void ask(Consumer<Channel> initializer) {
         var channel = new EmbeddedChannel();
         initializer.accept(channel);
         channel.writeInbound(channel.alloc().directBuffer().writeBytes(REQUEST));
         ByteBuf answer = channel.readOutbound();
+        channel.finishAndReleaseAll();
+        if (answer == null) return;
         String status = answer.toString(StandardCharsets.US_ASCII);
         answer.release();
-        channel.finishAndReleaseAll();
-        check(status.startsWith("HTTP/1.1 400"), "the warm-up request was not found invalid");
+        check(status.startsWith("HTTP/1.1 400") || status.startsWith("HTTP/1.1 503"), "the warm-up request was neither found invalid nor refused");
     }
 
     private static void answer(AppendResult answer) {
