@@ -22,8 +22,11 @@ class CutOffSubscriptionTest extends GatewayTest {
             store.ready = false;
 
             await("both to end", () -> store.openSubscriptions.get() == 0);
-            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).startsWith("HTTP/1.1 200");
-            assertThatThrownBy(uma::hasNext).hasMessageStartingWith("UNAVAILABLE").hasMessageContaining("resume");
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .startsWith("HTTP/1.1 200");
+            assertThatThrownBy(uma::hasNext)
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasMessageContaining("resume");
         }
     }
 }

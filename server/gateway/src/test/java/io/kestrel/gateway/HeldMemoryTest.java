@@ -53,8 +53,10 @@ class HeldMemoryTest extends GatewayTest {
 
     private void subscribeAndCatchUp() throws IOException {
         sockets.add(rawHttp("GET /v1/subscribe?timeoutMillis=60000 HTTP/1.1\r\n\r\n"));
-        var lines = new BufferedReader(new InputStreamReader(sockets.getLast().getInputStream(), StandardCharsets.UTF_8));
-        assertThat(lines.lines().anyMatch(line -> line.equals(": progress " + MemoryStore.PAGE_EVENTS))).isTrue();
+        var lines =
+                new BufferedReader(new InputStreamReader(sockets.getLast().getInputStream(), StandardCharsets.UTF_8));
+        assertThat(lines.lines().anyMatch(line -> line.equals(": progress " + MemoryStore.PAGE_EVENTS)))
+                .isTrue();
     }
 
     private static long liveHeapBytes() {

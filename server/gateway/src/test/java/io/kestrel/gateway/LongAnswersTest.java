@@ -28,7 +28,8 @@ import org.junit.jupiter.api.Test;
 /** A small group that repeats closed keys can have a huge answer. */
 class LongAnswersTest extends GatewayTest {
     private static final int MEMBERS = 4000;
-    private static final AppendResult CLOSED = new AppendResult.Declined(new AppendResult.BrokenLimit(0, "\1".repeat(Limits.NAME_BYTES), 1, 1), Position.of(1), true);
+    private static final AppendResult CLOSED = new AppendResult.Declined(
+            new AppendResult.BrokenLimit(0, "\1".repeat(Limits.NAME_BYTES), 1, 1), Position.of(1), true);
 
     LongAnswersTest() {
         store.forcedAnswer = CLOSED;
@@ -36,15 +37,19 @@ class LongAnswersTest extends GatewayTest {
 
     @Test
     void anUnreadAnswerIsChargedAndEncodedOnlyAsItIsRead() throws IOException {
-        String body = JSON.writeValueAsString(Map.of("members", Collections.nCopies(MEMBERS, Map.of("events", List.of(Map.of("type", "A"))))));
-        String head = "POST /v1/group?timeoutMillis=60000 HTTP/1.1\r\nConnection: close\r\nContent-Length: " + body.length();
+        String body = JSON.writeValueAsString(Map.of(
+                "members", Collections.nCopies(MEMBERS, Map.of("events", List.of(Map.of("type", "A"))))));
+        String head =
+                "POST /v1/group?timeoutMillis=60000 HTTP/1.1\r\nConnection: close\r\nContent-Length: " + body.length();
         long before = heldOffHeap();
         try (Socket socket = rawHttp(head + "\r\n\r\n" + body)) {
             InputStream in = socket.getInputStream();
             assertThat(new String(in.readNBytes(12), StandardCharsets.US_ASCII)).isEqualTo("HTTP/1.1 412");
             assertThat(gateway.bytesInFlight()).isGreaterThan((long) MEMBERS * Limits.NAME_BYTES);
             // Once every loop has answered, none is still encoding.
-            for (int i = 0; i < GatewayOptions.of(ANY_PORT, ANY_PORT).withEventLoops(2).httpLoops(); i++) {
+            for (int i = 0;
+                    i < GatewayOptions.of(ANY_PORT, ANY_PORT).withEventLoops(2).httpLoops();
+                    i++) {
                 try (Socket probe = rawHttp("GET /healthz HTTP/1.1\r\n\r\n")) {
                     assertThat(probe.getInputStream().read()).isPositive();
                 }
@@ -58,22 +63,34 @@ class LongAnswersTest extends GatewayTest {
 
     @Test
     void withNoRoomForItsAnswerAGroupIsUnknownAndNeverRefused() {
-        var group = new Group(Condition.NONE, Stream.generate(() -> Append.of(Event.of("A"))).limit(MEMBERS).toList());
+        var group = new Group(
+                Condition.NONE,
+                Stream.generate(() -> Append.of(Event.of("A"))).limit(MEMBERS).toList());
         // Another writer has the overdraft.
         Charge overdraft = store.memory.newGroup(true).newShare().open();
         assertThat(overdraft.tryGrow(BUDGET_BYTES)).isTrue();
         var exchange = new RawExchange(connect());
-        Wire.Request request = Wire.Request.newBuilder().setId(1).setTimeoutMillis(60_000).setGroup(ToWire.group(group)).build();
+        Wire.Request request = Wire.Request.newBuilder()
+                .setId(1)
+                .setTimeoutMillis(60_000)
+                .setGroup(ToWire.group(group))
+                .build();
         try {
-            assertThat(exchange.ask(request).getGroup().getResultsList()).hasSize(MEMBERS).allMatch(Wire.AppendResult::hasUnknown);
+            assertThat(exchange.ask(request).getGroup().getResultsList())
+                    .hasSize(MEMBERS)
+                    .allMatch(Wire.AppendResult::hasUnknown);
         } finally {
             overdraft.release();
         }
-        assertThat(exchange.ask(request).getGroup().getResultsList()).hasSize(MEMBERS).allMatch(Wire.AppendResult::hasDeclined);
+        assertThat(exchange.ask(request).getGroup().getResultsList())
+                .hasSize(MEMBERS)
+                .allMatch(Wire.AppendResult::hasDeclined);
     }
 
     /** Where the bytes wait that a socket has not taken. */
     private static long heldOffHeap() {
-        return ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric().usedDirectMemory();
+        return ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT)
+                .metric()
+                .usedDirectMemory();
     }
 }

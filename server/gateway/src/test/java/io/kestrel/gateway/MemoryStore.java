@@ -61,8 +61,9 @@ public final class MemoryStore implements EventStore, Administration {
     final AtomicInteger subscriptionsOpened = new AtomicInteger();
     final AtomicInteger pagesRead = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
-/** Look-ups of the key "Held", which wait for {@link #release}. */
- final AtomicInteger heldLookUps = new AtomicInteger();
+    /** Look-ups of the key "Held", which wait for {@link #release}. */
+    final AtomicInteger heldLookUps = new AtomicInteger();
+
     final List<String> adminSteps = new CopyOnWriteArrayList<>();
     final List<Consistency> consistencies = new CopyOnWriteArrayList<>();
     /** Appends whose first event has the type "Held" wait for this. */

@@ -26,7 +26,8 @@ class UmaDbCostTest extends GatewayTest {
     void unknownFieldsInTheMetadataOfALargeAppendAreNotBuilt() throws IOException {
         var entry = Uma.Event.Entry.newBuilder().setKey("name").mergeFrom(nestedGroups(100_000));
         var request = Uma.AppendRequest.newBuilder().addEvents(event(List.of()).addMetadata(entry));
-        assertThatThrownBy(() -> uma.append(request.build())).hasMessageContaining("is no field of umadb.v1.Event.Entry");
+        assertThatThrownBy(() -> uma.append(request.build()))
+                .hasMessageContaining("is no field of umadb.v1.Event.Entry");
     }
 
     @Test
@@ -35,7 +36,7 @@ class UmaDbCostTest extends GatewayTest {
         uma.subscribe(Uma.SubscribeRequest.parseFrom(nestedGroups(bytes)));
         await("it to open", () -> store.openSubscriptions.get() == 1);
         // A group of two bytes is a set, a tree, its entry, a field and a list.
-        assertThat(gateway.bytesInFlight()).isGreaterThan(bytes / 2 * 180);
+        assertThat(gateway.bytesInFlight()).isGreaterThan(90L * bytes);
     }
 
     @Test
@@ -75,7 +76,10 @@ class UmaDbCostTest extends GatewayTest {
     }
 
     private static Uma.Event.Builder event(List<String> tags) {
-        return Uma.Event.newBuilder().setEventType("A").addAllTags(tags).setUuid(UUID.randomUUID().toString());
+        return Uma.Event.newBuilder()
+                .setEventType("A")
+                .addAllTags(tags)
+                .setUuid(UUID.randomUUID().toString());
     }
 
     private static List<String> names(int from, int to) {

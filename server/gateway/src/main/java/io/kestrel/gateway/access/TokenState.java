@@ -14,7 +14,7 @@ public final class TokenState {
     public static final TokenState ANYONE = new TokenState("a caller with no token", Grant.ADMIN);
 
     private final Set<Runnable> onRevoked = ConcurrentHashMap.newKeySet();
- private volatile String holder;
+    private volatile String holder;
     private volatile @Nullable Grant grant;
 
     private TokenState(String holder, Grant grant) {
@@ -69,7 +69,7 @@ public final class TokenState {
     void change(@Nullable Token token) {
         if (token != null) holder = holderOf(token);
         grant = token == null ? null : token.grant();
- if (token == null) onRevoked.forEach(this::tell);
+        if (token == null) onRevoked.forEach(this::tell);
     }
 
     private static String holderOf(Token token) {

@@ -58,7 +58,7 @@ public final class AdmissionControl {
 
     private final ConnectionLimit connections = new ConnectionLimit(Transport.mostConnections());
     private final PagePool pages;
- private final ContactCheck contact;
+    private final ContactCheck contact;
     private final AtomicLong clients = new AtomicLong();
     private final LongAdder unanswered = new LongAdder();
     private final LongAdder shed = new LongAdder();
@@ -80,8 +80,9 @@ public final class AdmissionControl {
         this.memory = store.memory();
         this.anonymous = new Groups(memory, false);
         this.pages = new PagePool(memory.newGroup(false));
- long ownClient = clients.incrementAndGet();
- this.contact = new ContactCheck(() -> store.snapshot(Consistency.FRESH, Caller.within(ownClient, ContactCheck.INTERVAL)));
+        long ownClient = clients.incrementAndGet();
+        this.contact = new ContactCheck(
+                () -> store.snapshot(Consistency.FRESH, Caller.within(ownClient, ContactCheck.INTERVAL)));
     }
 
     public EventStore store() {
@@ -93,10 +94,10 @@ public final class AdmissionControl {
     }
 
     ContactCheck contact() {
- return contact;
-}
+        return contact;
+    }
 
- PagePool pages() {
+    PagePool pages() {
         return pages;
     }
 

@@ -18,13 +18,14 @@ public final class AnswerSize {
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
     private static final int RULE_OVERHEAD_BYTES = 128;
- private static final int SHORT_MEMBERS = 64;
- private static final int SHORT_BYTES = 8 << 10;
+    private static final int SHORT_MEMBERS = 64;
+    private static final int SHORT_BYTES = 8 << 10;
 
     /** So much of the names in a group's Declined answers is not charged, so that a lone append always learns its own. */
     private static final int FREE_DECLINED_BYTES = 16 << 10;
 
-    private static final AppendResult NO_ROOM = new AppendResult.Unknown("this node has no room for the answer now; send the append again with the same key");
+    private static final AppendResult NO_ROOM = new AppendResult.Unknown(
+            "this node has no room for the answer now; send the append again with the same key");
 
     private AnswerSize() {}
 
@@ -54,7 +55,8 @@ public final class AnswerSize {
         for (int i = 0; i < answers.size(); i++) {
             if (!(answers.get(i) instanceof AppendResult.Declined declined) || !declined.duplicate()) continue;
             bytes += Limits.utf8Bytes("tag", declined.tag());
-            if (declined.reason() instanceof AppendResult.BrokenRule broken) bytes += broken.rule().length();
+            if (declined.reason() instanceof AppendResult.BrokenRule broken)
+                bytes += broken.rule().length();
         }
         return bytes;
     }
@@ -74,13 +76,19 @@ public final class AnswerSize {
      */
     public static List<AppendResult> cutShort(List<?> answers) {
         boolean keepsDeclined = ofDeclined(answers) <= FREE_DECLINED_BYTES;
-        return answers.stream().map(answer -> cutShort((AppendResult) answer, keepsDeclined)).toList();
+        return answers.stream()
+                .map(answer -> cutShort((AppendResult) answer, keepsDeclined))
+                .toList();
     }
 
     private static AppendResult cutShort(AppendResult answer, boolean keepsDeclined) {
         if (answer instanceof AppendResult.Conflict conflict && conflict.missed() != null)
-            return new AppendResult.Conflict(conflict.cause(), new AppendResult.Missed(List.of(), conflict.missed().head(), true));
-        return !keepsDeclined && answer instanceof AppendResult.Declined declined && declined.duplicate() ? NO_ROOM : answer;
+            return new AppendResult.Conflict(
+                    conflict.cause(),
+                    new AppendResult.Missed(List.of(), conflict.missed().head(), true));
+        return !keepsDeclined && answer instanceof AppendResult.Declined declined && declined.duplicate()
+                ? NO_ROOM
+                : answer;
     }
 
     static long of(RuleList page) {

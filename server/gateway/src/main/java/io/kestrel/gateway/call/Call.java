@@ -417,10 +417,10 @@ public final class Call {
                     Duration.ofSeconds(1));
         }
         requireClient();
-}
+    }
 
- private void requireClient() {
- if (ended.isDone()) throw new UnavailableException("the call was cancelled", Duration.ZERO);
+    private void requireClient() {
+        if (ended.isDone()) throw new UnavailableException("the call was cancelled", Duration.ZERO);
     }
 
     private void markAnswered() {

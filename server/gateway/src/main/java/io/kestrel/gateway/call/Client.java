@@ -104,7 +104,9 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     private boolean tryHandTo(TokenState token, Shares itsShares) {
         Charge room = itsShares.requests().open();
-        if (token.isRevoked() || !room.tryGrow(CONNECTION_BYTES) || !admission.connections().tryOpen(token)) {
+        if (token.isRevoked()
+                || !room.tryGrow(CONNECTION_BYTES)
+                || !admission.connections().tryOpen(token)) {
             room.release();
             return false;
         }

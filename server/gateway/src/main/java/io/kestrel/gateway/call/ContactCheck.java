@@ -29,7 +29,9 @@ final class ContactCheck {
 
     boolean isLost(long nowNanos) {
         if (claimTry(nowNanos)) {
-            CompletableFuture.completedFuture(null).thenCompose(_ -> freshRead.get()).whenComplete((_, failure) -> onTried(failure == null));
+            CompletableFuture.completedFuture(null)
+                    .thenCompose(_ -> freshRead.get())
+                    .whenComplete((_, failure) -> onTried(failure == null));
         }
         synchronized (this) {
             return failures >= MOST_FAILURES;

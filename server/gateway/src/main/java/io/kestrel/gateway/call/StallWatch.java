@@ -25,7 +25,8 @@ final class StallWatch implements Consumer<Delivery> {
             advancedAtNanos = nowNanos;
         } else if (nowNanos - advancedAtNanos > ContactCheck.INTERVAL.toNanos() && contact.isLost(nowNanos)) {
             throw new UnavailableException(
-                    "this node cannot reach the cluster's leader; resume on another, after the last position received", Duration.ofSeconds(1));
+                    "this node cannot reach the cluster's leader; resume on another, after the last position received",
+                    Duration.ofSeconds(1));
         }
     }
 }

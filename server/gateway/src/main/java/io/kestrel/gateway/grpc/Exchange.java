@@ -122,12 +122,12 @@ final class Exchange implements GrpcStream.Listener {
     }
 
     @Override
- public boolean awaitsAnswer() {
- return inFlight > 0;
-}
+    public boolean awaitsAnswer() {
+        return inFlight > 0;
+    }
 
-@Override
- public void onEnd() {
+    @Override
+    public void onEnd() {
         ended = true;
         while (backlog.poll() instanceof Message message) message.charge().release();
         replies.close();

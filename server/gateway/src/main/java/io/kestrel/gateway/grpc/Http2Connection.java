@@ -89,7 +89,7 @@ final class Http2Connection extends ByteToMessageDecoder {
         this.onCall = onCall;
         this.lane = FairScheduler.of(channel.eventLoop(), LoadShedder::new).newLane();
         this.writer = new Http2Writer(channel);
- client.awaitsAnswerWhile(() -> streams.values().stream().anyMatch(GrpcStream::awaitsAnswer));
+        client.awaitsAnswerWhile(() -> streams.values().stream().anyMatch(GrpcStream::awaitsAnswer));
     }
 
     @Override

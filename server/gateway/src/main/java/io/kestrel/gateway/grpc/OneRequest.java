@@ -104,12 +104,12 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     }
 
     @Override
- public boolean awaitsAnswer() {
- return call != null && stream.heldBytes() == 0;
-}
+    public boolean awaitsAnswer() {
+        return call != null && stream.heldBytes() == 0;
+    }
 
-@Override
- public void onEnd() {
+    @Override
+    public void onEnd() {
         if (call != null) call.end();
     }
 

@@ -92,7 +92,8 @@ public final class RequestParser {
     private void countUnknown(Descriptor type, int tag, CodedInputStream in) throws IOException {
         if (large) {
             throw InvalidRequestException.malformed(
-                    "#" + WireFormat.getTagFieldNumber(tag), "is no field of " + type.getFullName() + "; use this server's .proto files");
+                    "#" + WireFormat.getTagFieldNumber(tag),
+                    "is no field of " + type.getFullName() + "; use this server's .proto files");
         }
         int start = in.getTotalBytesRead();
         in.skipField(tag);

@@ -42,7 +42,7 @@ final class TokenCheck {
     }
 
     Permit check(String method, @Nullable String authorization, Http2Connection connection) {
- SocketAddress from = connection.channel.remoteAddress();
+        SocketAddress from = connection.channel.remoteAddress();
         TokenState token = identify(authorization, method, from);
         if (!connection.client.identify(token)) {
             // It stays a stranger, since it may never read this.

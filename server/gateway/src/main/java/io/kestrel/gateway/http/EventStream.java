@@ -22,7 +22,7 @@ final class EventStream {
     private EventStream(Response response, boolean progressAsEvents) {
         this.response = response;
         this.progressAsEvents = progressAsEvents;
- response.stream("text/event-stream; charset=utf-8");
+        response.stream("text/event-stream; charset=utf-8");
     }
 
     static void serve(Request request, Call call, Response response) {
@@ -46,10 +46,10 @@ final class EventStream {
     }
 
     private void send(Delivery delivery) {
- response.piece(out -> write(delivery, out));
-}
+        response.piece(out -> write(delivery, out));
+    }
 
- private void write(Delivery delivery, JsonOut out) {
+    private void write(Delivery delivery, JsonOut out) {
         List<StoredEvent> events = delivery.events();
         for (StoredEvent event : events)
             out.raw("id: " + event.position() + "\ndata: ").event(event).raw("\n\n");

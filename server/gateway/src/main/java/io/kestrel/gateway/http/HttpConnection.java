@@ -53,8 +53,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private @Nullable Call call;
     private boolean answering;
-/** Whether the end of the answer waits only for the client to read it. */
- private volatile boolean written;
+    /** Whether the end of the answer waits only for the client to read it. */
+    private volatile boolean written;
 
     HttpConnection(
             Channel channel, Client client, AccessControl accessControl, AdmissionControl admission, Router router) {
@@ -66,7 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.lane = FairScheduler.of(channel.eventLoop(), LoadShedder::forConnectionPools)
                 .newLane();
         this.headMeter = new HeadMeter(client::requests);
- client.awaitsAnswerWhile(() -> call != null && !written && channel.isWritable());
+        client.awaitsAnswerWhile(() -> call != null && !written && channel.isWritable());
     }
 
     HeadMeter headMeter() {
@@ -170,7 +170,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(waiting.isEmpty());
         if (next == null) return;
         answering = true;
- written = false;
+        written = false;
 
         // A busy loop is late to its sockets too, so a wait begins when the kernel has the request.
         long nowNanos = System.nanoTime();
@@ -196,9 +196,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
         boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
         var response = new Response(channel, modern, lastWrite -> {
- written = true;
- lastWrite.addListener(_ -> onAnswered(keepOpen));
-});
+            written = true;
+            lastWrite.addListener(_ -> onAnswered(keepOpen));
+        });
         if (!keepOpen) response.header("Connection", "close");
         try {
             if (shed) throw AdmissionControl.waitedTooLong();

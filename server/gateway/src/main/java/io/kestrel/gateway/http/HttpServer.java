@@ -65,10 +65,9 @@ public final class HttpServer implements AutoCloseable {
                 channel -> initChannel(channel, accessControl, admission, router)));
     }
 
-    static void initChannel(
-            Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
+    static void initChannel(Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
         channel.config().setWriteBufferWaterMark(UNCHARGED_WRITES);
- ServerTls tls = accessControl.tls();
+        ServerTls tls = accessControl.tls();
         if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
         Client client = admission.newClient();
         var connection = new HttpConnection(channel, client, accessControl, admission, router);

@@ -88,7 +88,9 @@ final class HttpWarmUp {
         if (answer == null) return;
         String status = answer.toString(StandardCharsets.US_ASCII);
         answer.release();
-        check(status.startsWith("HTTP/1.1 400") || status.startsWith("HTTP/1.1 503"), "the warm-up request was neither found invalid nor refused");
+        check(
+                status.startsWith("HTTP/1.1 400") || status.startsWith("HTTP/1.1 503"),
+                "the warm-up request was neither found invalid nor refused");
     }
 
     private static void answer(AppendResult answer) {

@@ -27,10 +27,10 @@ final class JsonOut {
                     "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
     private static final int SPARE_BUFFERS = 32;
- private static final JsonFactory FACTORY = JsonFactory.builder()
+    private static final JsonFactory FACTORY = JsonFactory.builder()
             // By default each thread keeps its buffers, and each subscriber has a thread.
-.recyclerPool(JsonRecyclerPools.newBoundedPool(SPARE_BUFFERS))
-.disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .recyclerPool(JsonRecyclerPools.newBoundedPool(SPARE_BUFFERS))
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
             .build()
             .setRootValueSeparator("");

@@ -79,7 +79,7 @@ final class Response {
     }
 
     /** Starts a body that never ends. */
- void stream(String contentType) {
+    void stream(String contentType) {
         header("Content-Type", contentType);
         header("Cache-Control", "no-cache");
     }
@@ -94,7 +94,7 @@ final class Response {
 
     /** Sends what has been written so far. */
     private void flush() {
- if (!begun) {
+        if (!begun) {
             begun = true;
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
             if (chunksAllowed) HttpUtil.setTransferEncodingChunked(head, true);
@@ -171,8 +171,8 @@ final class Response {
 
         ByteBuf take() {
             ByteBuf bytes = Unpooled.wrappedBuffer(buffer.toByteArray());
- // Resetting it would keep its largest size for as long as the answer lasts.
- buffer = new ByteArrayOutputStream(0);
+            // Resetting it would keep its largest size for as long as the answer lasts.
+            buffer = new ByteArrayOutputStream(0);
             return bytes;
         }
     }

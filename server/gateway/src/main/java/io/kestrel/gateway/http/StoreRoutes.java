@@ -86,7 +86,9 @@ final class StoreRoutes {
                     Request.IDEMPOTENCY_KEY, "cannot stand for a whole group; give each member its own key");
         }
         Group group = request.json(FromJson::group);
-        response.when(call.submit(group), answers -> response.appended(answers, call, () -> HttpAnswers.send(response, group, answers)));
+        response.when(
+                call.submit(group),
+                answers -> response.appended(answers, call, () -> HttpAnswers.send(response, group, answers)));
     }
 
     private static void read(FromJson.ReadRequest read, Call call, Response response) {

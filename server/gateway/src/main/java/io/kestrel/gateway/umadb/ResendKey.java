@@ -1,6 +1,5 @@
 package io.kestrel.gateway.umadb;
 
-import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import java.security.MessageDigest;

@@ -46,7 +46,8 @@ record Tracking(String source, long position) {
         // Made once, since the request has paid for only one copy of its source.
         String tag = tag(source);
         String entry = Long.toUnsignedString(position) + ":" + source;
-        return (events.isEmpty() ? List.of(Event.of(RESERVED)) : events).stream().map(event -> stamp(event, tag, entry)).toList();
+        return (events.isEmpty() ? List.of(Event.of(RESERVED)) : events)
+                .stream().map(event -> stamp(event, tag, entry)).toList();
     }
 
     private static Event stamp(Event event, String tag, String entry) {

@@ -1,7 +1,6 @@
 package io.kestrel.gateway.umadb;
 
 import io.kestrel.gateway.call.Call;
-import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;

@@ -12,7 +12,9 @@ public final class TestTokens {
 
     /** Makes {@code tokens} accept just these secrets, each for appending. */
     public static void accept(Tokens tokens, String... secrets) {
-        tokens.replace(Stream.of(secrets).map(secret -> Token.of(secret, Grant.APPEND, secret)).toList());
+        tokens.replace(Stream.of(secrets)
+                .map(secret -> Token.of(secret, Grant.APPEND, secret))
+                .toList());
     }
 
     public static Tokens none() {

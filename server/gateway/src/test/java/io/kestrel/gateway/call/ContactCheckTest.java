@@ -15,13 +15,15 @@ class ContactCheckTest {
     @Test
     void aQuietClusterCostsOneReadForEachIntervalAndEndsNothing() {
         reachable = true;
-        for (int i = 0; i < 20; i++) assertThat(isLostAfterAnInterval() || contact.isLost(nowNanos)).isFalse();
+        for (int i = 0; i < 20; i++)
+            assertThat(isLostAfterAnInterval() || contact.isLost(nowNanos)).isFalse();
         assertThat(reads).isEqualTo(20);
     }
 
     @Test
     void onlyFailuresInARowCount() {
-        for (int i = 1; i < ContactCheck.MOST_FAILURES; i++) assertThat(isLostAfterAnInterval()).isFalse();
+        for (int i = 1; i < ContactCheck.MOST_FAILURES; i++)
+            assertThat(isLostAfterAnInterval()).isFalse();
         assertThat(isLostAfterAnInterval()).isTrue();
         reachable = true;
         assertThat(isLostAfterAnInterval()).isFalse();
@@ -36,6 +38,8 @@ class ContactCheckTest {
 
     private CompletableFuture<?> freshRead() {
         reads++;
-        return reachable ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(new TimeoutException());
+        return reachable
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new TimeoutException());
     }
 }

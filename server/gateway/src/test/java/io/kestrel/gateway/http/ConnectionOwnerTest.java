@@ -33,12 +33,16 @@ class ConnectionOwnerTest {
 
     private final Tokens tokens = TestTokens.none();
     private final PreAuthLimiter limiter = new PreAuthLimiter(100, 0);
-    private final AccessControl access = new AccessControl(limiter, null, tokens, new SiteCheck(List.of(), tokens), new AuditLog());
+    private final AccessControl access =
+            new AccessControl(limiter, null, tokens, new SiteCheck(List.of(), tokens), new AuditLog());
     private final MemoryStore store = new MemoryStore();
     private final AdmissionControl admission = new AdmissionControl(store);
     private final CompletableFuture<Void> work = new CompletableFuture<>();
-    private final Route slow = Route.get("/slow", (_, _, response) -> response.when(work, _ -> response.empty(HttpResponseStatus.OK))).nonBlocking();
-    private final Router router = new Router(Stream.concat(ProbeRoutes.all(store).stream(), Stream.of(slow)).toList());
+    private final Route slow = Route.get(
+                    "/slow", (_, _, response) -> response.when(work, _ -> response.empty(HttpResponseStatus.OK)))
+            .nonBlocking();
+    private final Router router = new Router(
+            Stream.concat(ProbeRoutes.all(store).stream(), Stream.of(slow)).toList());
 
     ConnectionOwnerTest() {
         TestTokens.accept(tokens, "old", "new");
@@ -92,7 +96,8 @@ class ConnectionOwnerTest {
 
         work.complete(null);
         assertThat(isOpenAMinuteLater(waiting)).isFalse();
-        assertThat(waiting.<ByteBuf>readOutbound().toString(StandardCharsets.US_ASCII)).startsWith("HTTP/1.1 200");
+        assertThat(waiting.<ByteBuf>readOutbound().toString(StandardCharsets.US_ASCII))
+                .startsWith("HTTP/1.1 200");
     }
 
     private EmbeddedChannel connect() {

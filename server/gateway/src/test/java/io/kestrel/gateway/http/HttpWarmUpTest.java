@@ -16,14 +16,20 @@ import org.junit.jupiter.api.Test;
 
 class HttpWarmUpTest {
     private final AdmissionControl admission = new AdmissionControl(new MemoryStore());
-    private final AccessControl access = new AccessControl(new PreAuthLimiter(100, 0), null, Tokens.notAskedFor(), new SiteCheck(List.of(), Tokens.notAskedFor()), new AuditLog());
+    private final AccessControl access = new AccessControl(
+            new PreAuthLimiter(100, 0),
+            null,
+            Tokens.notAskedFor(),
+            new SiteCheck(List.of(), Tokens.notAskedFor()),
+            new AuditLog());
 
     @Test
     void aPauseThatOutlastsTheRequestsTimeoutDoesNotStopTheStart() {
         assertThatCode(() -> HttpWarmUp.ask(channel -> {
-            HttpServer.initChannel(channel, access, admission, new Router(StoreRoutes.all()));
-            channel.pipeline().addFirst(new PauseAfterRead());
-        })).doesNotThrowAnyException();
+                    HttpServer.initChannel(channel, access, admission, new Router(StoreRoutes.all()));
+                    channel.pipeline().addFirst(new PauseAfterRead());
+                }))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -15,9 +15,15 @@ class AnyMatchTest {
     @Test
     void itAgreesWithTheQuery() {
         for (int round = 0; round < 5000; round++) {
-            List<Event> events = Stream.generate(() -> Event.of(name(), names(3).toArray(String[]::new))).limit(random.nextInt(200)).toList();
-            var query = new Query(Stream.generate(() -> new Query.Item(names(2), names(3))).limit(random.nextInt(3)).toList());
-            assertThat(AnyMatch.among(events, query)).as("round %d", round).isEqualTo(events.stream().anyMatch(query::matches));
+            List<Event> events = Stream.generate(() -> Event.of(name(), names(3).toArray(String[]::new)))
+                    .limit(random.nextInt(200))
+                    .toList();
+            var query = new Query(Stream.generate(() -> new Query.Item(names(2), names(3)))
+                    .limit(random.nextInt(3))
+                    .toList());
+            assertThat(AnyMatch.among(events, query))
+                    .as("round %d", round)
+                    .isEqualTo(events.stream().anyMatch(query::matches));
         }
     }
 

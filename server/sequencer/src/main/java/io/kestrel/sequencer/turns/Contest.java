@@ -11,7 +11,7 @@ public record Contest(Query.Item item) implements Comparable<Contest> {
 
     private static final int LONGEST_NAME = 256;
 
- public static Contest over(Query.Item item) {
+    public static Contest over(Query.Item item) {
         return item.tags().isEmpty()
                 ? new Contest(new Query.Item(sorted(item.types()), List.of()))
                 : new Contest(new Query.Item(List.of(), sorted(item.tags())));
