@@ -25,6 +25,8 @@ public final class Limits {
     public static final int EVENTS_PER_APPEND = 10_000;
     /** Counts the data, types, tags and metadata of the events. */
     public static final int APPEND_BYTES = 8 << 20;
+    /** A group's keys count towards {@link #APPEND_BYTES} beyond this, which is enough for 10,000 UUIDs. */
+    public static final int FREE_KEY_BYTES = 512 << 10;
     /** In all the queries of a request together. A query with no items counts as one. */
     public static final int QUERY_ITEMS = 1000;
     /** Types and tags in all the queries of a request together, since each costs a look-up in the index. */
@@ -46,6 +48,7 @@ public final class Limits {
 
     private int events;
     private long eventBytes;
+    private long keyBytes;
     private int queryItems;
     private int queryNames;
     private long limitComparisons;
@@ -152,6 +155,7 @@ public final class Limits {
 
     private void add(Append append) {
         validateKey(append.key());
+        keyBytes += utf8Bytes("key", append.key());
         List<Event> list = append.events();
         if (list.isEmpty()) throw malformed("events", "is empty; an append needs at least one event");
         events += list.size();
@@ -169,6 +173,12 @@ public final class Limits {
             throw tooLarge(
                     "events",
                     "hold %d bytes, over the limit of %d a request; split it".formatted(eventBytes, APPEND_BYTES));
+        }
+        if (eventBytes + keyBytes > APPEND_BYTES + FREE_KEY_BYTES) {
+            throw tooLarge(
+                    "key",
+                    "the group's keys and events hold %d bytes, over the limit of %d a request; split it"
+                            .formatted(eventBytes + keyBytes, APPEND_BYTES + FREE_KEY_BYTES));
         }
         add("condition", append.condition());
         for (int i = 0; i < append.limits().size(); i++) {

@@ -39,6 +39,21 @@ class LimitsTest {
     }
 
     @Test
+    void aGroupsLongKeysCountTowardsItsSize() {
+        Event event = SMALL.withData(Data.wrap(new byte[830]));
+        IntFunction<Group> withKeysOf = bytes -> new Group(
+                Condition.NONE,
+                IntStream.range(0, 10_000)
+                        .mapToObj(member -> Append.of(event).withKey(String.format("%0" + bytes + "d", member)))
+                        .toList());
+
+        Limits.validate(withKeysOf.apply(36));
+        assertThatThrownBy(() -> Limits.validate(withKeysOf.apply(1024)))
+                .isInstanceOf(InvalidRequestException.class)
+                .hasMessageContaining("split it");
+    }
+
+    @Test
     void anEventWithManyTagsCountsAsSeveralAgainstTheNamesOfALimit() {
         Limit wide = Limit.atMost(1, Query.of(new Query.Item(names(9999), List.of())));
         String type = names(1).get(0);

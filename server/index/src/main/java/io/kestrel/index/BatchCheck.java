@@ -11,14 +11,21 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the index's answers about one batch with the batch itself. */
 final class BatchCheck implements Batch.Visitor {
+    /** As objects, a batch's names take a hundred times its size. So it is compared a few events at a time. */
+    private static final int SLICE_BYTES = 512 << 10;
+
+    private static final int BYTES_PER_ENTRY = 300;
+
     private final Map<String, KeyRange> keys = new LinkedHashMap<>();
     private final Map<Term, LongStream.Builder> matches = new LinkedHashMap<>();
     private String type = "";
+    private long heapBytes;
 
     /** Either part may be empty. It is comparable so that the map stays quick with names that a client chose to share a hash. */
     private record Term(String type, String tag) implements Comparable<Term> {
@@ -41,31 +48,38 @@ final class BatchCheck implements Batch.Visitor {
 
     /** The first thing that they disagree about, if any. */
     static @Nullable String disagreement(Batch batch, IndexView view) {
-        var expected = new BatchCheck();
-        batch.scan(expected);
-        for (var key : expected.keys.entrySet()) {
+        for (long after = batch.firstPosition() - 1; after < batch.lastPosition(); ) {
+            var slice = new BatchCheck();
+            long through = batch.scan(slice, after, () -> slice.heapBytes < SLICE_BYTES);
+            if (slice.disagreement(view, after, through) instanceof String found) return found;
+            after = through;
+        }
+        var wrongKey = new AtomicBoolean();
+        batch.forEachControlRecord(record -> {
+            if (record instanceof ControlRecord.KeyClosed closed
+                    && !new KeyState.Closed(closed.answer()).equals(view.lookUp(closed.key()))) wrongKey.set(true);
+        });
+        return wrongKey.get() ? "a closed key" : null;
+    }
+
+    private @Nullable String disagreement(IndexView view, long after, long through) {
+        for (var key : keys.entrySet()) {
             if (!key.getValue().equals(view.lookUp(key.getKey())))
                 return "the key of position " + key.getValue().first();
         }
-        for (ControlRecord record : batch.controlRecords()) {
-            if (record instanceof ControlRecord.KeyClosed closed
-                    && !new KeyState.Closed(closed.answer()).equals(view.lookUp(closed.key()))) return "a closed key";
-        }
-        long after = batch.firstPosition() - 1;
-        for (var match : expected.matches.entrySet()) {
+        for (var match : matches.entrySet()) {
             Query query = match.getKey().query();
             long[] positions = match.getValue().build().toArray();
-            long[] found = view.find(query, after, batch.lastPosition(), false, Integer.MAX_VALUE);
-            if (!Arrays.equals(found, positions)
-                    || view.count(query, after, batch.lastPosition()) != positions.length) {
+            long[] found = view.find(query, after, through, false, Integer.MAX_VALUE);
+            if (!Arrays.equals(found, positions) || view.count(query, after, through) != positions.length)
                 return "the type or a tag of position " + positions[0];
-            }
         }
         return null;
     }
 
     @Override
     public void key(long firstPosition, long lastPosition, byte[] bytes, int offset, int length) {
+        heapBytes += BYTES_PER_ENTRY + length;
         keys.put(new String(bytes, offset, length, StandardCharsets.UTF_8), new KeyRange(firstPosition, lastPosition));
     }
 
@@ -83,6 +97,7 @@ final class BatchCheck implements Batch.Visitor {
     }
 
     private void expect(Term term, long position) {
+        heapBytes += BYTES_PER_ENTRY + term.tag.length();
         matches.computeIfAbsent(term, _ -> LongStream.builder()).add(position);
     }
 }

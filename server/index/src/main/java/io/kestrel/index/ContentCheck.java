@@ -65,7 +65,9 @@ public final class ContentCheck {
         try (var store = new RocksStore(folder, options)) {
             var files = new IndexFiles(store, options.withMemoryBytes(1 << 16), 0);
             IndexCheckpoint checkpoint = files.checkpoint();
-            if (checkpoint == null || !checkpoint.head().equals(head))
+            if (checkpoint == null
+                    || checkpoint.begun() != null
+                    || !checkpoint.head().equals(head))
                 throw new DamagedIndexException("it does not end at position " + head.position());
             OptionalLong claimed = store.get(ContentDigest.key(), value -> ContentDigest.decode(value, head));
             requireThat(claimed.equals(OptionalLong.of(digest)), "its source computed another digest from the log");
@@ -128,8 +130,7 @@ public final class ContentCheck {
         if (key[0] == Name.BLOCK) addSealedBlock(key, PostingBlock.decode(value, true));
         else if (key[0] == Name.TAG || key[0] == Name.TYPE) addTail(key, PostingBlock.decode(value, false));
         else if (key[0] >= Name.TEXT_KEY && key[0] <= Name.TIMED_KEY) addKey(key, value);
-        else if (Arrays.equals(key, ControlValues.rulesKey()))
-            digest += ContentDigest.ofRules(ControlValues.decodeRules(value));
+        else if (Arrays.equals(key, ControlValues.rulesKey())) digest += ControlValues.digestOfRules(value);
         else requireThat(isReadByName(key), "it has an entry of an unknown kind");
     }
 
@@ -163,8 +164,10 @@ public final class ContentCheck {
     }
 
     private void addPostings(long term, PostingBlock block) {
-        for (int i = 0; i < block.size(); i++)
-            digest += ContentDigest.ofPosting(term, block.position(i), block.typeCode(i));
+        for (int i = 0; i < block.size(); i++) {
+            if (!isOfBegunBatch(block.position(i)))
+                digest += ContentDigest.ofPosting(term, block.position(i), block.typeCode(i));
+        }
         looseEnds -= block.digestOfStart(term);
     }
 
@@ -176,7 +179,13 @@ public final class ContentCheck {
         }
         var in = new Varints.Reader(value);
         long first = in.next();
-        digest += ContentDigest.ofKey(ContentDigest.ofBytes(name), first, first + in.next());
+        if (!isOfBegunBatch(first))
+            digest += ContentDigest.ofKey(ContentDigest.ofBytes(name), first, first + in.next());
+    }
+
+    /** The digest covers whole batches, so these are left to a later check. */
+    private boolean isOfBegunBatch(long position) {
+        return position > checkpoint.head().position() && position <= checkpoint.through();
     }
 
     private static void requireThat(boolean holds, String otherwise) {

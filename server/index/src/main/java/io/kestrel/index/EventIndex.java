@@ -72,7 +72,7 @@ public final class EventIndex implements AutoCloseable {
                 ? OptionalLong.of(0)
                 : database.get(ContentDigest.key(), value -> ContentDigest.decode(value, stored.head()));
         var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
-        this.memory = new MemtableList(options, flushed, typeCodes, horizon, this::requireWritable);
+        this.memory = new MemtableList(options, checkpoint, flushed, typeCodes, horizon, this::requireWritable);
         this.flusher = new Flusher(
                 database,
                 files,
@@ -142,11 +142,11 @@ public final class EventIndex implements AutoCloseable {
     /**
      * Makes a new folder that another node can copy, and returns the head that it ends at.
      *
-     * @return null, with no folder made, if a flush got in between
+     * @return null, with no folder made, if a flush got in between, or the files end within a batch
      */
     public @Nullable ChainHead checkpointTo(Path target) throws IOException {
         IndexCheckpoint before = files.checkpoint();
-        if (before == null) return null;
+        if (before == null || before.begun() != null) return null;
         try {
             database.checkpointTo(target);
         } catch (UncheckedIOException e) {
@@ -182,12 +182,21 @@ public final class EventIndex implements AutoCloseable {
     }
 
     private static boolean changesRules(Batch batch) {
-        return !batch.controlRecords().stream().allMatch(ControlRecord.KeyClosed.class::isInstance);
+        var found = new AtomicBoolean();
+        batch.forEachControlRecord(record -> {
+            if (!(record instanceof ControlRecord.KeyClosed)) found.set(true);
+        });
+        return found.get();
     }
 
     /** The end of the last batch added. Just after opening, the end of what the files hold. */
     public ChainHead head() {
         return memory.head();
+    }
+
+    /** The end of the last batch that the index holds any of. An index belongs only to a log that has this head. */
+    public ChainHead furthestHead() {
+        return memory.furthestHead();
     }
 
     /**
@@ -200,7 +209,16 @@ public final class EventIndex implements AutoCloseable {
 
     /** Like {@link #add(Batch)}. It uses the batch up. */
     public void add(PreparedBatch batch) {
-        memory.add(batch);
+        for (boolean done = false; !done; ) done = addSlice(batch);
+    }
+
+    /**
+     * One step of {@link #add}: as much of the batch as fits in a memtable. No view sees any of it before the last step.
+     *
+     * @return whether that was the last. If not, the same batch must be given again.
+     */
+    public boolean addSlice(PreparedBatch batch) {
+        return memory.addSlice(batch);
     }
 
     /** Completes if a write or sync fails. Nothing more is written then, and batches and questions are refused. */
@@ -213,7 +231,7 @@ public final class EventIndex implements AutoCloseable {
         if (failure.isDone()) throw failure.join();
     }
 
-    /** False while {@link #add} would block. */
+    /** False while {@link #addSlice} would block. */
     public boolean hasRoom() {
         return memory.hasRoom();
     }

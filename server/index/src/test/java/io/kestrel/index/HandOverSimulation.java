@@ -47,6 +47,7 @@ final class HandOverSimulation implements AutoCloseable {
     private final List<IndexView> views = new ArrayList<>();
     private EventIndex index;
     private long durableThrough;
+    private boolean largeBatches;
     /** Where the files ended after an ingestion that took effect but reported a failure. */
     private long ingestedThrough;
 
@@ -63,6 +64,12 @@ final class HandOverSimulation implements AutoCloseable {
 
     HandOverSimulation withControlRecords() {
         traffic.withControlRecords();
+        return this;
+    }
+
+    /** Some batches then take several memtables. */
+    HandOverSimulation withLargeBatches() {
+        largeBatches = true;
         return this;
     }
 
@@ -124,11 +131,23 @@ final class HandOverSimulation implements AutoCloseable {
     }
 
     private void add() {
-        if (unindexed.isEmpty()) unindexed.add(traffic.commitTo(history));
+        if (unindexed.isEmpty())
+            unindexed.add(largeBatches && random.nextInt(10) == 0 ? commitLargeBatch() : traffic.commitTo(history));
         while (!unindexed.isEmpty() && index.hasRoom()) {
-            Batch batch = unindexed.remove();
-            index.add(batch.lastPosition() % 2 == 0 ? PreparedBatch.spelled(batch) : PreparedBatch.asItIs(batch));
+            Batch batch = unindexed.element();
+            if (index.addSlice(
+                    batch.lastPosition() % 2 == 0 ? PreparedBatch.spelled(batch) : PreparedBatch.asItIs(batch)))
+                unindexed.remove();
         }
+    }
+
+    private Batch commitLargeBatch() {
+        String padding = "x".repeat(1000);
+        return history.append(
+                traffic.newKey(),
+                IntStream.range(0, random.nextInt(300, 1500))
+                        .mapToObj(n -> Event.of(traffic.type(), traffic.tag(), n + padding))
+                        .toArray(Event[]::new));
     }
 
     private void flush() {
@@ -158,8 +177,7 @@ final class HandOverSimulation implements AutoCloseable {
                 index.database().ingest(files);
                 ingestedThrough = Objects.requireNonNull(
                                 new IndexFiles(index.database(), IndexOptions.TINY, 0).checkpoint())
-                        .head()
-                        .position();
+                        .through();
             }
             throw new UncheckedIOException(new IOException("simulated"));
         });
@@ -174,7 +192,16 @@ final class HandOverSimulation implements AutoCloseable {
         index.close(false);
         medium.leaveAHalfWrittenFile(random.nextInt(100));
         index = open();
-        assertThat(index.head().position()).isEqualTo(flushed);
+        assertThat(index.flushedThrough()).isEqualTo(flushed);
+        assertThat(index.head().position()).isEqualTo(endOfLastBatchWithin(flushed));
+    }
+
+    private long endOfLastBatchWithin(long position) {
+        return history.batches.stream()
+                .mapToLong(Batch::lastPosition)
+                .filter(end -> end <= position)
+                .max()
+                .orElse(history.origin.position());
     }
 
     private void restartPolitely(int questions) {

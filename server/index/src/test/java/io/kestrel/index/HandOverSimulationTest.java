@@ -67,6 +67,19 @@ class HandOverSimulationTest {
     }
 
     @Test
+    void withLargeBatchesOnASimulatedStore() {
+        seedsUpTo(40)
+                .parallel()
+                .forEach(seed -> run(
+                        "withLargeBatchesOnASimulatedStore",
+                        seed,
+                        new HandOverSimulation(seed, new SimulatedFiles())
+                                .withControlRecords()
+                                .withLargeBatches(),
+                        120));
+    }
+
+    @Test
     void aStoreThatTakesInHalfOfAFlushIsNoticed() {
         assertThatThrownBy(() -> {
                     for (long seed = 1; seed <= 20; seed++)

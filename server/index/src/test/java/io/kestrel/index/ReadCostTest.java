@@ -120,6 +120,20 @@ class ReadCostTest {
     }
 
     @Test
+    void twoLongHistoriesThatShareTheirSlotsAreBothKept() {
+        // These bits choose among the 16 pairs of slots that this index has.
+        String rival = IntStream.range(0, 500)
+                .mapToObj(fan -> "fan:" + fan)
+                .filter(tag -> ((Name.tag(tag).hash ^ Name.tag("show:1").hash) & 30) == 0)
+                .findFirst()
+                .orElseThrow();
+        Query query = Query.tagged("show:1", rival);
+        long[] found = view.find(query, 0, 20_000, true, 50);
+
+        assertThat(view.withoutFileReads().find(query, 0, 20_000, true, 50)).isEqualTo(found);
+    }
+
+    @Test
     void intersectionsKeepNoMoreBlocksThanTheirCacheHolds() {
         Query query = Query.tagged("show:1", "fan:7");
         assertThat(view.count(query, 0, ALL)).isEqualTo(120);

@@ -114,7 +114,13 @@ public final class EventPack extends PackedEvents {
             return offsets[size];
         }
 
+        /** An answer is charged for what it uses, so it keeps little more than that, however wrong the guesses were. */
         public EventPack build() {
+            if (bytes.length - sizeBytes() > sizeBytes() / 3) bytes = Arrays.copyOf(bytes, sizeBytes());
+            if (positions.length > 2 * size + 1) {
+                positions = Arrays.copyOf(positions, size);
+                offsets = Arrays.copyOf(offsets, size + 1);
+            }
             return new EventPack(bytes, offsets, positions, 0, size);
         }
     }

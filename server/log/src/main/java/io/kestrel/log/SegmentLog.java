@@ -15,6 +15,7 @@ import io.kestrel.log.repair.RedoRecord;
 import io.kestrel.log.repair.TailRecovery;
 import io.kestrel.log.segment.DamageList;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentRewrite;
@@ -201,6 +202,11 @@ public final class SegmentLog implements AutoCloseable {
     /** The chained batch that holds {@code position}. */
     public Batch batchAt(long position) {
         return Objects.requireNonNull(reader.recordHolding(position).batch());
+    }
+
+    /** The same, or null if it is larger than {@code mostBytes}. Its events can still be read one by one. */
+    public @Nullable Batch batchAt(long position, long mostBytes) {
+        return reader.recordHolding(position, mostBytes).map(LogRecord::batch).orElse(null);
     }
 
     /** Starts with the first batch that ends beyond {@code head}. If that is a head of this log, the batch follows it. */

@@ -15,6 +15,7 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +149,40 @@ class ShortcutTest {
                     .singleElement()
                     .extracting(StoredEvent::position)
                     .isEqualTo(Position.of(head.value() + 1));
+        }
+    }
+
+    @Test
+    void aSubscriberWhoseMatchesTheHubHadNoRoomForGetsThemAll() {
+        // Each event matches every tag's subscriber, which is more in one batch than any node keeps.
+        List<String> tags = IntStream.range(0, 64).mapToObj(i -> "tag" + i).toList();
+        List<Query> queries = tags.stream()
+                .flatMap(tag -> Stream.of(Query.tagged(tag), Query.typeAndTags("A", tag)))
+                .toList();
+        var caughtUp = new AtomicInteger();
+        List<CompletableFuture<Integer>> readers = queries.stream()
+                .map(query -> CompletableFuture.supplyAsync(
+                        () -> countThrough(10_000, query, caughtUp), Thread::startVirtualThread))
+                .toList();
+        ScriptedNode.await(() -> caughtUp.get() == queries.size());
+
+        node.commit(Append.of(Collections.nCopies(10_000, Event.of("A", tags.toArray(String[]::new)))));
+
+        assertThat(readers).allSatisfy(reader -> assertThat(reader.join()).isEqualTo(10_000));
+    }
+
+    private int countThrough(long position, Query query, AtomicInteger caughtUp) {
+        try (Subscription one = node.store()
+                .subscribe(query, Position.START, ScriptedNode.caller())
+                .join()) {
+            Delivery delivery = one.next();
+            caughtUp.incrementAndGet();
+            int events = 0;
+            while (delivery.through().value() < position) {
+                delivery = one.next();
+                events += delivery.events().size();
+            }
+            return events;
         }
     }
 

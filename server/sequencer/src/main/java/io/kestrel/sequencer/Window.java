@@ -76,12 +76,17 @@ final class Window implements EventCounts {
                 && slices.getFirst() instanceof Slice oldest
                 && oldest.last() <= position
                 && oldest.closedThrough() <= closedKeys
-                && names - oldest.names() >= size.keep()) {
+                && (names - oldest.names() >= size.keep() || isOversized(oldest))) {
             slices.removeFirst();
             names -= oldest.names();
             start = oldest.last();
             closedAtStart = oldest.closedThrough();
         }
+    }
+
+    /** One append can make a slice several times as large as the whole window, which is too much to keep for speed. */
+    private boolean isOversized(Slice slice) {
+        return slice.names() > (long) size.slice() + size.most();
     }
 
     /** What became of the append's key, marked as a duplicate. It may overlook what findings that reach so far would know. */

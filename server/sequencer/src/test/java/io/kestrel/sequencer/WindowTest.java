@@ -56,6 +56,19 @@ class WindowTest {
     }
 
     @Test
+    void anAppendThatIsLargerThanTheWindowIsForgottenOnceTheIndexHasIt() {
+        Window window = window(3, 6, 9);
+        window.add(sale("x".repeat(1024), "order"));
+
+        window.forgetThrough(0, 0);
+        assertThat(window.meets(0, 0)).isTrue();
+
+        window.forgetThrough(1, 0);
+        assertThat(window.meets(0, 0)).isFalse();
+        assertThat(window.meets(1, 0)).isTrue();
+    }
+
+    @Test
     void aClosedKeyIsKeptUntilTheIndexHasItThoughItHasEveryEvent() {
         Window window = window(1, 0, 1);
         window.close("order", DECLINED);

@@ -15,13 +15,17 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A node that is sized to fit in 200 MiB may be slow, and may refuse. It must not run out of memory, which ends it. */
@@ -85,6 +89,63 @@ class SmallNodeTest extends RealProcessTest {
 
         for (LocalNode replica : cluster.replicas())
             assertThat(salesAt(replica)).isEqualTo(42);
+    }
+
+    @Test
+    void aReadReplicaIndexesAndVerifiesAnAppendWithTheMostTagsAlsoAfterARestart() throws IOException {
+        start(options(1).replicas(1));
+        LocalNode replica = cluster.replicas().getFirst();
+
+        committed(at(cluster.leader())
+                .settle(Append.of(IntStream.range(0, Limits.EVENTS_PER_APPEND)
+                        .mapToObj(event -> Event.of(
+                                "SeatSold",
+                                tags(Limits.TAGS_PER_EVENT, tag -> tag == 0 ? "show:1" : event + ":" + tag),
+                                Data.EMPTY))
+                        .toList())));
+
+        assertThat(salesAt(replica)).isEqualTo(Limits.EVENTS_PER_APPEND);
+        replica.restart();
+        assertThat(salesAt(replica)).isEqualTo(Limits.EVENTS_PER_APPEND);
+        assertVerifies(replica);
+    }
+
+    @Test
+    void aReadReplicaAnswersAWideCountFromItsFiles() {
+        start(options(1).replicas(1));
+        LocalNode replica = cluster.replicas().getFirst();
+        List<String> tags = tags(20, tag -> tag == 0 ? "show:1" : "t" + tag);
+        // With many types, each block of postings begins with many counts.
+        committed(at(cluster.leader())
+                .settle(Append.of(IntStream.range(0, 2_000)
+                        .mapToObj(event -> Event.of("Type" + event % 1_000, tags, Data.EMPTY))
+                        .toList())));
+        assertThat(salesAt(replica)).isEqualTo(2_000);
+        replica.stop();
+        replica.start();
+        assertThat(salesAt(replica)).isEqualTo(2_000);
+        var random = new Random(1);
+        var wide = new Query(Stream.generate(() -> {
+                    List<String> some = new ArrayList<>(tags);
+                    Collections.shuffle(some, random);
+                    return new Query.Item(List.of(), some.subList(0, 12));
+                })
+                .limit(Limits.QUERY_ITEMS)
+                .toList());
+        Selection count = Selection.count(wide).after(Position.of(1_700)).before(Position.of(1_751));
+
+        assertThat(at(replica).read(count, Consistency.FRESH).first().count()).isEqualTo(50);
+    }
+
+    private void assertVerifies(LocalNode node) throws IOException {
+        node.awaitReady();
+        node.http().post("/v1/admin/verify", "{}");
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+        assertThat(node.awaitReady().details().get("indexRebuilds")).hasToString("0");
+    }
+
+    private static List<String> tags(int count, IntFunction<String> tag) {
+        return IntStream.range(0, count).mapToObj(tag).toList();
     }
 
     private static ClusterOptions small(ClusterOptions options) {

@@ -164,6 +164,11 @@ public record IndexOptions(
         return Math.min(memoryBytes / 8, mostTagFilterBytes);
     }
 
+    /** A batch that takes more than this, and fills the memtable, goes on in the next. */
+    public long sliceBytes() {
+        return Math.max(memtableBytes() / 2, MIB / 4);
+    }
+
     /** How much is flushed at once. The cap bounds what a restart replays, however much memory there is. */
     public long memtableBytes() {
         return Math.min(memoryBytes / 8, 128 * MIB);

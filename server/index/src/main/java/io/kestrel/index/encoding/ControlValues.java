@@ -6,8 +6,12 @@ import io.kestrel.log.batch.ControlCodec;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** How closed keys and the rules are stored: a zero, and then control records as the log has them. */
 public final class ControlValues {
@@ -26,9 +30,20 @@ public final class ControlValues {
     }
 
     public static RuleSet decodeRules(byte[] value) {
-        RuleSet rules = RuleSet.EMPTY;
-        for (ControlRecord record : records(value)) rules = record.applyTo(rules);
-        return rules;
+        RuleSet[] rules = {RuleSet.EMPTY};
+        forEachRecord(value, record -> rules[0] = record.applyTo(rules[0]));
+        return rules[0];
+    }
+
+    /** The rules' share of the {@link ContentDigest}. It holds one at a time, since a small node has no room for all twice. */
+    public static long digestOfRules(byte[] value) {
+        var sum = new LongAdder();
+        forEachRecord(value, record -> {
+            if (!(record instanceof ControlRecord.RuleAdded(Rule rule)))
+                throw new DamagedIndexException("a stored rule is something else");
+            sum.add(ContentDigest.ofRule(rule));
+        });
+        return sum.sum();
     }
 
     /** It is stored under its key, so it does not repeat that. */
@@ -42,7 +57,8 @@ public final class ControlValues {
     }
 
     public static KeyState.Closed decodeClosedKey(byte[] value) {
-        List<ControlRecord> records = records(value);
+        List<ControlRecord> records = new ArrayList<>(1);
+        forEachRecord(value, records::add);
         if (records.size() == 1 && records.getFirst() instanceof ControlRecord.KeyClosed closed)
             return new KeyState.Closed(closed.answer());
         throw new DamagedIndexException("the value of a closed key is something else");
@@ -55,9 +71,9 @@ public final class ControlValues {
         return value;
     }
 
-    private static List<ControlRecord> records(byte[] value) {
+    private static void forEachRecord(byte[] value, Consumer<ControlRecord> action) {
         try {
-            return ControlCodec.decode(value, 1);
+            ControlCodec.forEach(value, 1, action);
         } catch (MalformedBatchException e) {
             throw new DamagedIndexException("a stored rule or closed key cannot be read", e);
         }

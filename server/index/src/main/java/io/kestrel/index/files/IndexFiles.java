@@ -58,11 +58,9 @@ public final class IndexFiles {
         this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 15, 16, 8192))];
         IndexCheckpoint checkpoint = checkpoint();
         this.termBloomFilter = new TermBloomFilter(
-                options.termBloomFilterBytes(),
-                checkpoint == null ? 0 : checkpoint.head().position() - originPosition);
-        this.tailCache = new TailCache(
-                options.tailCacheBytes(),
-                checkpoint == null ? originPosition : checkpoint.head().position());
+                options.termBloomFilterBytes(), checkpoint == null ? 0 : checkpoint.through() - originPosition);
+        this.tailCache =
+                new TailCache(options.tailCacheBytes(), checkpoint == null ? originPosition : checkpoint.through());
         this.decodedBlocks = new DecodedBlockCache(options.decodedBlockBytes());
         this.reads = new LongAdder();
         this.cachesOnly = new IndexFiles(this);
@@ -108,7 +106,12 @@ public final class IndexFiles {
                 return known;
         }
         var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough(), false);
-        recentTails[tail.block().after() > 0 ? slot + 1 : slot] = tail;
+        boolean isLong = tail.block().after() > 0;
+        // The two tags of an intersection may share these slots, and must not push each other out at every question.
+        if (isLong
+                && recentTails[slot + 1] instanceof Tail other
+                && !other.term().sameAs(term)) recentTails[slot] = other;
+        recentTails[isLong ? slot + 1 : slot] = tail;
         return tail;
     }
 

@@ -67,7 +67,7 @@ public final class TailCache {
      * @param startsTailCache whether terms that are new get one
      */
     public void update(ImmutableMemtable frozen, TermBloomFilter seen, boolean startsTailCache, FlushRateLimiter pace) {
-        updatingThrough = frozen.head().position();
+        updatingThrough = frozen.through();
         if (startsTailCache) used = true;
         if (!used) return;
         Memtable memtable = frozen.memtable();

@@ -162,9 +162,9 @@ public final class Flusher {
     public boolean flushOne(RandomGenerator random, Consumer<List<String>> ingestion) {
         return save(() -> {
             ImmutableMemtable frozen = memory.nextToFlush(Duration.ZERO);
-            if (frozen == null || frozen.head().position() > logDurableThrough.getAsLong()) return false;
+            if (frozen == null || frozen.through() > logDurableThrough.getAsLong()) return false;
             FlushRateLimiter spread = paceFor(frozen.memtable());
-            if (!ingestInDoubt || !reopen(frozen).equals(frozen.head())) {
+            if (!ingestInDoubt || !reopen(frozen).equals(frozen.checkpoint())) {
                 List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);
                 ingestInDoubt = true;
                 ingestion.accept(written);
@@ -263,12 +263,12 @@ public final class Flusher {
      * Adding to a tail twice would count its events twice, so after a failure we ask the files where they end before trying
      * again. That is where they ended before, or else at the end of {@code next}.
      */
-    private ChainHead reopen(@Nullable ImmutableMemtable next) {
+    private IndexCheckpoint reopen(@Nullable ImmutableMemtable next) {
         return database.reopen(IndexCheckpoint.key(), stored -> {
-            ChainHead reached =
-                    stored == null ? origin : IndexCheckpoint.decode(stored).head();
-            if (!reached.equals(memory.flushedHead()) && (next == null || !reached.equals(next.head()))) {
-                throw new DamagedIndexException("the index's files have gone back to position " + reached.position());
+            IndexCheckpoint reached =
+                    stored == null ? new IndexCheckpoint(origin, 0, 0) : IndexCheckpoint.decode(stored);
+            if (!reached.equals(memory.flushedCheckpoint()) && (next == null || !reached.equals(next.checkpoint()))) {
+                throw new DamagedIndexException("the index's files have gone back to position " + reached.through());
             }
             return reached;
         });

@@ -47,12 +47,12 @@ public final class BatchDigest {
 
     /** Adds the batch's closed keys to its names, returns the sum, and starts again. */
     long finish(Batch batch) {
+        batch.forEachControlRecord(record -> {
+            if (record instanceof ControlRecord.KeyClosed closed)
+                sum += ContentDigest.ofClosedKey(Name.key(closed.key()).bytes, ControlValues.encode(closed.answer()));
+        });
         long total = sum;
         sum = 0;
-        for (ControlRecord record : batch.controlRecords()) {
-            if (record instanceof ControlRecord.KeyClosed closed)
-                total += ContentDigest.ofClosedKey(Name.key(closed.key()).bytes, ControlValues.encode(closed.answer()));
-        }
         return total;
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.index.memtable;
 
 import io.kestrel.index.encoding.Name;
 import io.kestrel.log.batch.Batch;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /** Cuts a batch's names into groups. */
@@ -19,6 +20,19 @@ final class BatchNames implements Batch.Visitor {
         var names = new BatchNames(empty, exchange);
         batch.scan(names);
         return names.group;
+    }
+
+    /**
+     * Spells the events after a position, for as long as {@code goOn} says, and returns the last one's position.
+     *
+     * @param drain is given {@code group} whenever it is full, and at the end, and returns it empty
+     */
+    static long spellSlice(
+            Batch batch, long after, BooleanSupplier goOn, NameGroup group, UnaryOperator<NameGroup> drain) {
+        var names = new BatchNames(group, drain);
+        long through = batch.scan(names, after, goOn);
+        names.group = drain.apply(names.group);
+        return through;
     }
 
     @Override

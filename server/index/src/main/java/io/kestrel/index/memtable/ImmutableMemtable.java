@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checkpoint where the files end once they hold it
  * @param newRules the rules at its end, if they changed in it
- * @param digest of the log through its end
+ * @param digest of the log through its last whole batch
  */
 public record ImmutableMemtable(
         Memtable memtable,
@@ -20,5 +20,10 @@ public record ImmutableMemtable(
         OptionalLong digest) {
     public ChainHead head() {
         return checkpoint.head();
+    }
+
+    /** Its last position, which lies beyond {@link #head()} if it ends within a batch. */
+    public long through() {
+        return checkpoint.through();
     }
 }

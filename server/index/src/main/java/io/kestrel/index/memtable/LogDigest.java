@@ -22,13 +22,13 @@ public final class LogDigest {
     public void add(Batch batch) {
         addAndClear(BatchNames.spell(batch, names, this::addAndClear));
         sum += batchDigest.finish(batch);
-        for (ControlRecord record : batch.controlRecords()) {
+        batch.forEachControlRecord(record -> {
             switch (record) {
                 case ControlRecord.RuleAdded(Rule rule) -> rules.put(rule.name(), ContentDigest.ofRule(rule));
                 case ControlRecord.RuleRemoved(String name) -> rules.remove(name);
                 case ControlRecord.KeyClosed _ -> {}
             }
-        }
+        });
     }
 
     public long value() {

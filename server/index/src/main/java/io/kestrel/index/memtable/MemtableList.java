@@ -2,17 +2,15 @@ package io.kestrel.index.memtable;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.IndexCheckpoint;
-import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.IndexCheckpoint.BegunBatch;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.model.RuleSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -53,7 +51,8 @@ public final class MemtableList {
     private boolean activeChangesRules;
 
     private volatile IndexHead end;
-    private volatile ChainHead flushedHead;
+    private volatile @Nullable BegunBatch begun;
+    private volatile IndexCheckpoint flushedCheckpoint;
     private volatile int toFlush;
     private volatile Layers layers;
     private volatile double activeFull;
@@ -61,6 +60,7 @@ public final class MemtableList {
 
     public MemtableList(
             IndexOptions options,
+            IndexCheckpoint checkpoint,
             IndexHead flushed,
             TypeCodes typeCodes,
             RecentKeyFilter horizon,
@@ -71,9 +71,10 @@ public final class MemtableList {
         this.requireSound = requireSound;
         this.end = flushed;
         this.activeAfter = flushed.chain();
-        this.flushedHead = flushed.chain();
-        this.active = new Memtable(flushed.chain().position());
-        this.layers = new Layers(List.of(active), flushed.chain().position(), horizon);
+        this.begun = checkpoint.begun();
+        this.flushedCheckpoint = checkpoint;
+        this.active = new Memtable(checkpoint.through());
+        this.layers = new Layers(List.of(active), checkpoint.through(), horizon);
     }
 
     public ChainHead head() {
@@ -85,8 +86,8 @@ public final class MemtableList {
     }
 
     /** Where the files end. */
-    public ChainHead flushedHead() {
-        return flushedHead;
+    public IndexCheckpoint flushedCheckpoint() {
+        return flushedCheckpoint;
     }
 
     public Layers layers() {
@@ -98,31 +99,67 @@ public final class MemtableList {
         requireSound.run();
     }
 
-    public void add(PreparedBatch prepared) {
+    /** The end of the last batch of which anything has been added. */
+    public ChainHead furthestHead() {
+        return begun instanceof BegunBatch batch ? batch.end() : head();
+    }
+
+    /**
+     * Adds the batch, or its next slice if it is too large for one memtable. Returns whether that was all of it. Only then
+     * does the head move, so no view sees a part.
+     */
+    public boolean addSlice(PreparedBatch prepared) {
         Batch batch = prepared.batch;
         lock.lock();
         try {
             awaitRoom();
-            check(
-                    head().accepts(batch),
-                    "the batch at %d does not follow the index's head at %d",
-                    batch.firstPosition(),
-                    head().position());
-            check(
-                    batch.eventCount() <= MemtableRun.MAX_DISTANCE,
-                    "a batch of %d events is over the limit of %d",
-                    batch.eventCount(),
-                    MemtableRun.MAX_DISTANCE);
+            requireNext(batch);
             if (batch.lastPosition() - active.after > MemtableRun.MAX_DISTANCE) freeze();
             if (isActiveEmpty()) activeSinceNanos = System.nanoTime();
-            if (prepared.names.isEmpty()) addNames(BatchNames.spell(batch, scratch, this::addNames));
-            else prepared.names.forEach(this::addNames);
-            end = addControlRecords(batch);
+            long through = addEvents(prepared);
+            if (through < batch.lastPosition()) {
+                begun = new BegunBatch(batch.head(), through);
+                startNextMemtable();
+                return false;
+            }
+            boolean wasSliced = begun != null;
+            end = finish(batch, wasSliced);
+            begun = null;
             activeFull = (double) active.usedBytes() / options.memtableBytes();
-            if (activeFull >= 1) freeze();
+            // Files that end within a batch cannot be copied, so they do not stay that way for long.
+            if (activeFull >= 1 || wasSliced) freeze();
+            return true;
         } finally {
             lock.unlock();
         }
+    }
+
+    private void requireNext(Batch batch) {
+        check(
+                head().accepts(batch),
+                "the batch at %d does not follow the index's head at %d",
+                batch.firstPosition(),
+                head().position());
+        check(
+                batch.eventCount() <= MemtableRun.MAX_DISTANCE,
+                "a batch of %d events is over the limit of %d",
+                batch.eventCount(),
+                MemtableRun.MAX_DISTANCE);
+        if (begun instanceof BegunBatch other && !other.end().equals(batch.head()))
+            throw new DamagedIndexException("it holds a part of another batch than the log's " + batch);
+    }
+
+    /** Returns the position that it has reached. */
+    private long addEvents(PreparedBatch prepared) {
+        Batch batch = prepared.batch;
+        if (begun == null && !prepared.names.isEmpty()) {
+            prepared.names.forEach(this::addNames);
+            return batch.lastPosition();
+        }
+        // The batch that happens to fill a memtable is not sliced for that, unless it is large too.
+        long mostBytes = Math.max(options.memtableBytes(), active.usedBytes() + options.sliceBytes());
+        long after = begun instanceof BegunBatch part ? part.through() : head().position();
+        return BatchNames.spellSlice(batch, after, () -> active.usedBytes() < mostBytes, scratch, this::addNames);
     }
 
     /** What the batch that ends there added to the digest by changing rules. Empty if that is no longer known. */
@@ -130,32 +167,23 @@ public final class MemtableList {
         return ruleChanges.of(batchEnd);
     }
 
-    private IndexHead addControlRecords(Batch batch) {
-        long closedKeys = end.closedKeys();
-        RuleSet rules = end.rules();
-        boolean changesRules = false;
-        for (ControlRecord record : batch.controlRecords()) {
-            if (record instanceof ControlRecord.KeyClosed closedKey) {
-                active.addClosedKey(Name.key(closedKey.key()), closedKey.answer());
-                closedKeys++;
-            } else {
-                rules = record.applyTo(rules);
-                changesRules = true;
-                activeChangesRules = true;
-            }
+    /** Adds the control records, and returns the new head. */
+    private IndexHead finish(Batch batch, boolean wasSliced) {
+        var changes = new ControlChanges(end, active);
+        batch.forEachControlRecord(changes);
+        if (changes.changesRules) {
+            activeChangesRules = true;
+            ruleChanges.add(batch.head(), changes.digestOfRules);
         }
         long added = batchDigest.finish(batch);
-        if (changesRules) {
-            long change = ContentDigest.ofRules(rules) - ContentDigest.ofRules(end.rules());
-            ruleChanges.add(batch.head(), change);
-            added += change;
-        }
+        // An earlier process may have added the first slices.
+        if (wasSliced) added = BatchDigest.of(batch, typeCodes);
         OptionalLong before = end.digest();
         return new IndexHead(
                 batch.head(),
-                closedKeys,
-                rules,
-                before.isEmpty() ? before : OptionalLong.of(before.getAsLong() + added));
+                changes.closedKeys,
+                changes.rules,
+                before.isEmpty() ? before : OptionalLong.of(before.getAsLong() + added + changes.digestOfRules));
     }
 
     /** Returns the group, emptied. */
@@ -171,7 +199,7 @@ public final class MemtableList {
             await(Duration.ofMillis(100));
     }
 
-    /** Whether {@link #add} would return without waiting. */
+    /** Whether {@link #addSlice} would return without waiting. */
     public boolean hasRoom() {
         return memtablesToFlush() < MAX_UNFLUSHED_MEMTABLES;
     }
@@ -186,18 +214,24 @@ public final class MemtableList {
         return toFlush;
     }
 
+    /** A slice that does not end its batch is frozen at once. */
     private boolean isActiveEmpty() {
         return head().equals(activeAfter);
     }
 
     private void freeze() {
-        if (isActiveEmpty()) return;
-        var checkpoint = new IndexCheckpoint(head(), typeCodes.assigned(), end.closedKeys());
+        if (!isActiveEmpty()) startNextMemtable();
+    }
+
+    private void startNextMemtable() {
+        var checkpoint = new IndexCheckpoint(head(), typeCodes.assigned(), end.closedKeys(), begun);
         unflushed.add(new ImmutableMemtable(active, checkpoint, activeChangesRules ? end.rules() : null, end.digest()));
         toFlush = unflushed.size();
         activeAfter = head();
         activeChangesRules = false;
-        active = closed ? new Memtable(head().position()) : active.successor(head().position());
+        // A memtable that one batch has swollen says nothing about what the next will need.
+        boolean isTypical = !closed && active.usedBytes() <= options.memtableBytes() + options.sliceBytes();
+        active = isTypical ? active.successor(checkpoint.through()) : new Memtable(checkpoint.through());
         activeFull = 0;
         layers = layers.withNewMemtable(active);
         dropFlushedMemtables();
@@ -222,8 +256,8 @@ public final class MemtableList {
     public void flushed(RecentKeyFilter horizon) {
         lock.lock();
         try {
-            flushedHead = unflushed.remove().head();
-            layers = layers.withFlushedThrough(flushedHead.position());
+            flushedCheckpoint = unflushed.remove().checkpoint();
+            layers = layers.withFlushedThrough(flushedCheckpoint.through());
             toFlush = unflushed.size();
             horizons.add(horizon);
             dropFlushedMemtables();

@@ -7,6 +7,7 @@ import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.index.rocks.IndexStore.Seeker;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,12 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one question about one range, which is not empty, by turning its query into counts or cursors. */
 final class QueryEvaluation implements AutoCloseable {
     /** Each holds a few blocks of every run in native memory. */
     private static final int MOST_SEEKERS_KEPT = 16;
+
+    /** Each holds a few decoded blocks on the heap. A union of more opens its members one at a time. */
+    private static final int MOST_CURSORS_OF_A_UNION = 32;
 
     private final Layers layers;
     private final IndexFiles files;
@@ -103,12 +108,27 @@ final class QueryEvaluation implements AutoCloseable {
     }
 
     private Cursor cursor(List<Query.Item> items) {
-        List<Cursor> alternatives = new ArrayList<>(items.size());
-        for (Query.Item item : items) alternatives.add(cursor(item));
+        int cursors = 0;
+        for (Query.Item item : items) cursors += cursorsOf(item);
+        return anyOf(items, cursors, this::cursor);
+    }
+
+    private int cursorsOf(Query.Item item) {
+        boolean walksTypes = item.tags().isEmpty() || typeCodes.isFull();
+        return item.tags().size() + (walksTypes ? item.types().size() : 0);
+    }
+
+    private static <T> Cursor anyOf(List<T> parts, int cursors, Function<T, Cursor> open) {
+        if (parts.size() > 1 && cursors > MOST_CURSORS_OF_A_UNION)
+            return new WideUnionCursor(parts.size(), part -> open.apply(parts.get(part)));
+        List<Cursor> alternatives = new ArrayList<>(parts.size());
+        for (T part : parts) alternatives.add(open.apply(part));
         return Cursor.anyOf(alternatives);
     }
 
     private Cursor cursor(Query.Item item) {
+        // No event has so many, and an intersection holds all of its cursors open.
+        if (item.tags().size() > Limits.TAGS_PER_EVENT) return _ -> Cursor.END;
         TypeFilter types = item.tags().isEmpty() ? null : filterFor(item.types());
         List<Cursor> required = new ArrayList<>(item.tags().size() + 1);
         for (String tag : item.tags()) {
@@ -117,10 +137,10 @@ final class QueryEvaluation implements AutoCloseable {
             required.add(new TermCursor(history, types == null ? TypeFilter.ANY : types, walk));
         }
         if (types == null) {
-            List<Cursor> alternatives = new ArrayList<>(item.types().size());
-            for (String type : item.types())
-                alternatives.add(new TermCursor(history(Name.type(type)), TypeFilter.ANY, walk));
-            required.add(Cursor.anyOf(alternatives));
+            required.add(anyOf(
+                    item.types(),
+                    item.types().size(),
+                    type -> new TermCursor(history(Name.type(type)), TypeFilter.ANY, walk)));
         }
         return Cursor.allOf(required);
     }

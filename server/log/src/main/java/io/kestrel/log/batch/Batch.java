@@ -7,6 +7,8 @@ import io.kestrel.model.StoredEvent;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Appends that commit together: the payload of one Raft entry. Immutable.
@@ -195,11 +197,28 @@ public final class Batch {
         return from == bytes.length ? List.of() : ControlCodec.decode(bytes, from);
     }
 
+    /** Decodes one at a time, since small records take many times their size as objects. */
+    public void forEachControlRecord(Consumer<ControlRecord> action) {
+        int from = endOfEvents();
+        if (from < bytes.length) ControlCodec.forEach(bytes, from, action);
+    }
+
     /** Allocates nothing for each event. */
     public void scan(Visitor visitor) {
         var reader = new FieldReader(bytes);
         long position = firstPosition();
         for (int offset : eventOffsets) EventRecord.scan(bytes, offset, position++, reader, visitor);
+    }
+
+    /** Scans the events after a position: one, and then for as long as {@code goOn} says. Returns the last one's position. */
+    public long scan(Visitor visitor, long after, BooleanSupplier goOn) {
+        var reader = new FieldReader(bytes);
+        long position = after;
+        for (boolean wanted = true; wanted && position < lastPosition(); wanted = goOn.getAsBoolean()) {
+            position++;
+            EventRecord.scan(bytes, offsetOf(position), position, reader, visitor);
+        }
+        return position;
     }
 
     public int offsetOfEvent(int number) {

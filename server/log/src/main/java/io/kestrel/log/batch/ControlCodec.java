@@ -14,6 +14,7 @@ import io.kestrel.model.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The bytes of {@link ControlRecord}s, one after another. The index stores them in the same form.
@@ -44,15 +45,20 @@ public final class ControlCodec {
 
     /** @throws MalformedBatchException unless whole records fill the array from {@code offset} on */
     public static List<ControlRecord> decode(byte[] bytes, int offset) {
+        List<ControlRecord> records = new ArrayList<>();
+        forEach(bytes, offset, records::add);
+        return records;
+    }
+
+    /** Like {@link #decode}, but it holds one record at a time. */
+    public static void forEach(byte[] bytes, int offset, Consumer<ControlRecord> action) {
         var in = new FieldReader(bytes);
         in.moveTo(offset, bytes.length);
-        List<ControlRecord> records = new ArrayList<>();
         try {
-            while (in.take(0) < bytes.length) records.add(read(in));
+            while (in.take(0) < bytes.length) action.accept(read(in));
         } catch (InvalidRequestException impossibleValue) {
             throw new MalformedBatchException("a control record's " + impossibleValue.getMessage());
         }
-        return records;
     }
 
     private static void write(FieldWriter out, ControlRecord record) {

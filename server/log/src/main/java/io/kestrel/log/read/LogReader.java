@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,13 +119,21 @@ public final class LogReader {
 
     /** The record of the chained batch that holds {@code position}. */
     public LogRecord recordHolding(long position) {
+        return recordHolding(position, Long.MAX_VALUE).orElseThrow();
+    }
+
+    /** The same, unless its payload is larger than {@code mostBytes}. */
+    public Optional<LogRecord> recordHolding(long position, long mostBytes) {
         if (position <= catalog.tip().chain().position()
-                && sequentialReads.recordHolding(position) instanceof LogRecord next
-                && isOwn(next.header())) return next;
+                && sequentialReads.recordHolding(position, mostBytes) instanceof LogRecord next
+                && isOwn(next.header())) return Optional.of(next);
         List<Segment> catalogued = catalog.segments();
         return read(By.POSITION, position, Proof.REQUIRED, (records, offsets) -> {
-            LogRecord record = beginScanState(catalogued, records, offsets, offsets.indexReaching(position));
-            return record != null && record.holds(position) ? record : null;
+            long index = offsets.indexReaching(position);
+            if (headerAt(records, offsets.entry(index), index) instanceof RecordHeader header
+                    && header.payloadBytes() > mostBytes) return Optional.<LogRecord>empty();
+            LogRecord record = beginScanState(catalogued, records, offsets, index);
+            return record != null && record.holds(position) ? Optional.of(record) : null;
         });
     }
 

@@ -89,12 +89,14 @@ public final class SequentialReadDetector implements Closeable {
 
     /** Pages of events end anywhere, so a reader may want the same batch again, or else the one that follows it. */
     @Nullable
-    LogRecord recordHolding(long position) {
+    LogRecord recordHolding(long position, long mostBytes) {
         for (ScanState scanState : sequentialReads) {
             if (!(scanState.place instanceof Place place)) continue;
             long through = place.header.chain().position();
             if (position < place.firstPosition || position > through + 1) continue;
-            LogRecord record = record(place.header.index() + (position > through ? 1 : 0));
+            LogRecord record = follow(
+                    place.header.index() + (position > through ? 1 : 0),
+                    (in, at) -> at.header.payloadBytes() > mostBytes ? null : recordAt(in, at));
             if (record != null && record.holds(position)) return record;
         }
         return null;

@@ -83,12 +83,13 @@ record ImportedIndex(Path folder, IndexOptions options, SegmentLog log, ImportPr
     private EventIndex openAndReplay(ChainHead end) {
         EventIndex index = open();
         try {
-            ChainHead head = index.head();
+            ChainHead head = index.furthestHead();
             if (end.isBefore(head)
                     || (head.position() > 0
                             && !log.batchAt(head.position()).head().equals(head)))
                 throw new DamagedIndexException("it does not end on a batch of this log");
-            for (BatchCursor rest = log.batchesAfter(head); !index.head().equals(end); ) {
+            for (BatchCursor rest = log.batchesAfter(index.head());
+                    !index.head().equals(end); ) {
                 index.add(Objects.requireNonNull(rest.next()));
                 progress.step("indexing what the log holds", index.head().position(), end.position());
             }

@@ -6,6 +6,7 @@ import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Selection;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.state.AppliedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public final class PageReader {
 
     private static final int DENSE_SPAN = 64;
 
+    /** Each reader has a copy of its own, which nobody is charged for. The events of a larger batch are read one by one. */
+    private static final long MOST_BATCH_BYTES = 2L * HeapLimits.PAGE_BYTES;
+
     private static final int SMALL_ANSWER_BYTES = 16 << 10;
 
     private final IndexView view;
@@ -28,6 +32,7 @@ public final class PageReader {
     private final boolean memoryOnly;
     private long bytesLeft;
     private @Nullable Batch batch;
+    private boolean metLargeBatch;
 
     public PageReader(IndexView view, AppliedLog applied, long budgetBytes) {
         this(view, applied, budgetBytes, false);
@@ -95,9 +100,11 @@ public final class PageReader {
         long position = positions[i];
         if (batch == null || position < batch.firstPosition() || position > batch.lastPosition()) {
             boolean dense = !memoryOnly
+                    && !metLargeBatch
                     && i + DENSE_MATCHES < positions.length
                     && Math.abs(positions[i + DENSE_MATCHES] - position) <= DENSE_SPAN;
-            batch = dense ? applied.batchAt(position) : applied.recentBatchAt(position);
+            batch = dense ? applied.batchAt(position, MOST_BATCH_BYTES) : applied.recentBatchAt(position);
+            metLargeBatch |= dense && batch == null;
         }
         return batch;
     }

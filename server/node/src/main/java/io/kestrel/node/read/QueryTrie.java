@@ -24,6 +24,9 @@ final class QueryTrie<T> {
     /** An event with many tags can lead down every path of an item with many, and a client can write both. */
     private static final int MOST_STEPS_AN_EVENT = 512;
 
+    /** An event can match hundreds of items, and each match takes up to 16 bytes. */
+    private static final int MOST_MATCHES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1 << 15, 1 << 20);
+
     /** Its identity is its parent and its name, so that one table holds the children of all. */
     static final class Vertex<T> {
         private @Nullable Vertex<T> parent;
@@ -38,6 +41,7 @@ final class QueryTrie<T> {
         private Set<T> owners = Set.of();
         private long[] matches = NO_POSITIONS;
         private int matchCount;
+        private boolean lostMatches;
 
         /** Those with an item that ends here. */
         Set<T> owners() {
@@ -46,6 +50,11 @@ final class QueryTrie<T> {
 
         int matchCount() {
             return matchCount;
+        }
+
+        /** Whether it has more matches than there was room to keep. */
+        boolean lostMatches() {
+            return lostMatches;
         }
 
         long[] matchesAfter(long position) {
@@ -116,6 +125,7 @@ final class QueryTrie<T> {
     List<Vertex<T>> match(List<Batch> batches) {
         for (Vertex<T> vertex : matched) {
             vertex.matchCount = 0;
+            vertex.lostMatches = false;
             vertex.matches = NO_POSITIONS;
         }
         matched.clear();
@@ -152,6 +162,7 @@ final class QueryTrie<T> {
         private int tagCount;
         private long eventPosition;
         private int steps;
+        private int matchesKept;
 
         @Override
         public void key(long firstPosition, long lastPosition, byte[] bytes, int offset, int length) {}
@@ -190,7 +201,17 @@ final class QueryTrie<T> {
         }
 
         private void record(Vertex<T> end) {
+            if (end.lostMatches) return;
             if (end.matchCount == 0) matched.add(end);
+            if (matchesKept == MOST_MATCHES) {
+                // Its room goes to the others, so the busiest items are the likeliest to lose theirs.
+                matchesKept -= end.matchCount;
+                end.matchCount = 0;
+                end.matches = NO_POSITIONS;
+                end.lostMatches = true;
+                return;
+            }
+            matchesKept++;
             if (end.matchCount == end.matches.length)
                 end.matches = Arrays.copyOf(end.matches, Math.max(2, 2 * end.matchCount));
             end.matches[end.matchCount++] = eventPosition;

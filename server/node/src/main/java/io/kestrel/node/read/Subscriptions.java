@@ -181,7 +181,10 @@ public final class Subscriptions implements AutoCloseable {
     /** Returns whether every match through the head has been sent. If not, none has. */
     private boolean tookShortcut(Subscriber subscriber, List<Batch> batches, long head) {
         long matches = 0;
-        for (Vertex<Subscriber> end : subscriber.reached) matches += end.matchCount();
+        for (Vertex<Subscriber> end : subscriber.reached) {
+            if (end.lostMatches()) return false;
+            matches += end.matchCount();
+        }
         // Many items that match the same events are their sender's to merge.
         if (matches > 4 * (head - nextRoundAfter)) return false;
 

@@ -104,8 +104,9 @@ public final class AppliedLog {
         return floor == null || floor.getValue().lastPosition() < position ? null : floor.getValue();
     }
 
-    public Batch batchAt(long position) {
-        return recentBatchAt(position) instanceof Batch recent ? recent : log.batchAt(position);
+    /** Null if it would have to be read from the disk, and is larger than {@code mostBytes}. */
+    public @Nullable Batch batchAt(long position, long mostBytes) {
+        return recentBatchAt(position) instanceof Batch recent ? recent : log.batchAt(position, mostBytes);
     }
 
     public StoredEvent event(long position) {

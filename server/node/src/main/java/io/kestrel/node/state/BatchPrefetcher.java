@@ -18,6 +18,8 @@ final class BatchPrefetcher {
     private static final long BYTES_AT_ONCE =
             Math.min(4 << 20, Runtime.getRuntime().maxMemory() >> 10);
 
+    private static final long LARGE_BYTES = Runtime.getRuntime().maxMemory() >> 7;
+
     private final Supplier<@Nullable Batch> source;
     private final BooleanSupplier farBehind;
     private final Executor reader;
@@ -40,8 +42,11 @@ final class BatchPrefetcher {
         coming = null;
         if (arrived != null) ready.addAll(arrived.join());
         if (ready.isEmpty() && source.get() instanceof Batch batch) ready.add(PreparedBatch.asItIs(batch));
+        // A small node has no room for two large batches. Only the last that was read can be one.
+        boolean holdsLarge = !ready.isEmpty() && ready.getLast().batch().bytes().length > LARGE_BYTES;
         PreparedBatch next = ready.poll();
-        if (next != null && farBehind.getAsBoolean()) coming = CompletableFuture.supplyAsync(this::readSome, reader);
+        if (next != null && !holdsLarge && farBehind.getAsBoolean())
+            coming = CompletableFuture.supplyAsync(this::readSome, reader);
         return next;
     }
 

@@ -60,6 +60,8 @@ public final class Indexer implements AutoCloseable {
 
     /** Null until the index has been found to end on a batch of this log. */
     private @Nullable BatchPrefetcher feed;
+    /** A batch that the index has taken only some slices of. */
+    private @Nullable PreparedBatch begun;
 
     public Indexer(
             Path folder,
@@ -167,7 +169,7 @@ public final class Indexer implements AutoCloseable {
 
     private long follow(EventIndex open) {
         if (feed == null) {
-            ChainHead end = open.head();
+            ChainHead end = open.furthestHead();
             // Once the node is confirmed it has applied all that its index could rightly hold.
             boolean caughtUp = confirmed.getAsBoolean();
             boolean ahead = applied.head().isBefore(end);
@@ -176,17 +178,19 @@ public final class Indexer implements AutoCloseable {
                 rebuild("it was built from another log, which differs at or before position " + end.position());
                 return Loop.AGAIN;
             }
-            var batches = new AppliedBatches(applied, end);
+            var batches = new AppliedBatches(applied, open.head());
             feed = new BatchPrefetcher(batches::next, batches::isFarBehind, reader);
             indexed.publish(open.view());
         }
         if (open.damage() instanceof DamagedIndexException damage) throw damage;
         // Waiting here and not inside add keeps this loop able to stop or to rebuild.
         if (!open.hasRoom()) return AWAIT_FLUSH_NANOS;
-        PreparedBatch batch = feed.next();
-        if (batch == null) return Loop.UNTIL_SIGNALLED;
-        open.add(batch);
-        indexed.publish(open.view());
+        if (begun == null) begun = feed.next();
+        if (begun == null) return Loop.UNTIL_SIGNALLED;
+        if (open.addSlice(begun)) {
+            begun = null;
+            indexed.publish(open.view());
+        }
         return Loop.AGAIN;
     }
 
@@ -216,6 +220,7 @@ public final class Indexer implements AutoCloseable {
         if (index instanceof EventIndex open) open.close();
         index = null;
         feed = null;
+        begun = null;
     }
 
     @Override
