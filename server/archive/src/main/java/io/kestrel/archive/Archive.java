@@ -50,11 +50,13 @@ public final class Archive {
     private final Kind kind;
     private final UUID history;
     private final ArchiveObjects objects;
+    private final ArchivedLog log;
 
     private Archive(ArchiveObjects place, Kind kind, UUID history) {
         this.kind = kind;
         this.history = history;
         objects = place.under(new Root(VERSION, kind.name().toLowerCase(Locale.ROOT), history.toString()).folder());
+        log = new ArchivedLog(objects.under("log/"), objects.under("ends/"));
     }
 
     /**
@@ -117,7 +119,6 @@ public final class Archive {
      * @throws ArchiveException unless it may be taken for all that its writer had
      */
     public void requireFinished() throws IOException {
-        ArchivedLog log = log();
         Fingerprint last = log.end().lastListed();
         if (log.isMarked() && (kind == Kind.CLUSTER || last.index() <= log.markedEnd())) return;
         if (last.index() == 0) throw new ArchiveException("It holds none of the log. Use another copy.");
@@ -136,7 +137,7 @@ public final class Archive {
     }
 
     public ArchivedLog log() {
-        return new ArchivedLog(objects.under("log/"), objects.under("ends/"));
+        return log;
     }
 
     public ArchivedIndexes indexes() {

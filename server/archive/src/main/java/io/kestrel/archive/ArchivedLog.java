@@ -36,6 +36,8 @@ public final class ArchivedLog {
 
     private final ArchiveObjects segments;
     private final ArchiveObjects ends;
+    /** Listings of marks begin here, since a bucket with versions would first walk through every one that was ever deleted. */
+    private volatile long knownMark;
 
     ArchivedLog(ArchiveObjects segments, ArchiveObjects ends) {
         this.segments = segments;
@@ -139,7 +141,15 @@ public final class ArchivedLog {
     }
 
     private List<Long> marks() throws IOException {
-        return ends.list(ArchivedLog::parseMark);
+        long known = knownMark;
+        List<Long> marks = known == 0 ? List.of() : marksAfter(CheckedName.padded(known));
+        if (marks.isEmpty()) marks = marksAfter("");
+        knownMark = marks.isEmpty() ? 0 : marks.getFirst();
+        return marks;
+    }
+
+    private List<Long> marksAfter(String name) throws IOException {
+        return ends.list(name, ArchivedLog::parseMark, _ -> false);
     }
 
     private static String nameOfMark(long index) {

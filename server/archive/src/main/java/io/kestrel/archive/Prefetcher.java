@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Prefetcher implements ByteSource {
     private static final int PIECE_BYTES = 2 << 20;
-    private static final int PIECES_AHEAD = 16;
+    /** They lie on the heap, and for a moment twice. */
+    private static final int PIECES_AHEAD = Math.clamp(Runtime.getRuntime().maxMemory() / 16 / PIECE_BYTES, 1, 16);
 
     private final ByteSource source;
     private final long bytes;
@@ -58,14 +59,6 @@ final class Prefetcher implements ByteSource {
     }
 
     private CompletableFuture<byte[]> fetch(long offset) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return source.read(offset, (int) Math.min(PIECE_BYTES, bytes - offset));
-                    } catch (IOException e) {
-                        throw new CompletionException(e);
-                    }
-                },
-                Thread::startVirtualThread);
+        return ArchiveThreads.start(() -> source.read(offset, (int) Math.min(PIECE_BYTES, bytes - offset)));
     }
 }

@@ -10,6 +10,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.StartupException;
+import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,10 @@ import java.util.stream.Stream;
  */
 public final class BackupRestorer implements AutoCloseable {
 
-    private static final int BYTES_PER_SYNC = 8 << 20;
+    /** A node keeps a segment's offsets on its heap, so segments get the size that a node with this heap would give them. */
+    private static final LogOptions LOG_OPTIONS = NodeSize.forThisProcess().log();
+
+    private static final int BYTES_PER_SYNC = Math.min(8 << 20, LOG_OPTIONS.segmentBytes() / 4);
     private static final Set<String> HARMLESS = Set.of("lock", "lost+found");
 
     private final FolderLock lock;
@@ -52,7 +56,7 @@ public final class BackupRestorer implements AutoCloseable {
                     lock,
                     mark,
                     FormatFile.inspect(folder, EntryFormat.NEWEST),
-                    SegmentLog.open(folder.toAbsolutePath().resolve("log"), LogOptions.defaults()));
+                    SegmentLog.open(folder.toAbsolutePath().resolve("log"), LOG_OPTIONS));
         } catch (RuntimeException e) {
             lock.close();
             throw e;

@@ -14,8 +14,13 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +53,29 @@ class ArchiveCatchUpTest extends ArchiveFixture {
         cluster.awaitReady();
         assertThat(logOfEveryNode()).isEqualTo(log);
         kestrel("verify").succeeded();
+    }
+
+    /** A repair makes eight calls before it has its first entry. */
+    @Test
+    void aDistantArchiveRepairsToo() throws IOException {
+        FaultyBucket bucket = faultyBucket();
+        start(archivingTo(bucket.location(), options(1)));
+        LocalNode node = cluster.leader();
+        fill(10_000);
+        awaitArchived();
+        List<StoredEvent> log = logOfEveryNode();
+        bucket.moveAway(Duration.ofMillis(600));
+
+        Path first = filesIn(node.dataDir().resolve("log"), ".log").stream()
+                .sorted()
+                .findFirst()
+                .orElseThrow();
+        try (var file = FileChannel.open(first, StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap("not what was written".getBytes(StandardCharsets.UTF_8)), file.size() / 2);
+        }
+
+        await("a repair", () -> node.output().contains("from the archive. The old"));
+        assertThat(logOfEveryNode()).isEqualTo(log);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.Main;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalNode;
@@ -14,6 +15,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -167,6 +169,34 @@ class ArchiveRestoreTest extends ArchiveFixture {
         assertThat(run.err()).contains("is not used", "not those of the log");
         start(ClusterOptions.in(target).light());
         assertThat(client().append(sale("A1", "bo"))).isInstanceOf(AppendResult.Conflict.class);
+    }
+
+    @Test
+    void aRestoreWithASmallHeapWritesTheSegmentsOfASmallNode() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1)));
+        fill(50_000);
+        awaitArchived();
+        cluster.killAll();
+        Path target = dir.resolve("small");
+
+        Process restore = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx60m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "restore",
+                        archiveFolder().toString(),
+                        "--data",
+                        target.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(restore.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(restore.onExit().join().exitValue()).as(output).isZero();
+        assertThat(filesIn(target.resolve("log"), ".log"))
+                .hasSizeGreaterThan(2)
+                .allMatch(segment -> segment.toFile().length() < 5 << 20);
     }
 
     private static Append hold(String seat) {

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class FaultyBucket implements AutoCloseable {
     private final Queue<String> keysEverPut = new ConcurrentLinkedQueue<>();
     private volatile Trouble trouble = Trouble.NONE;
     private volatile int percent;
+    private volatile Duration distance = Duration.ZERO;
 
     public FaultyBucket(Path folder, long seed) throws IOException {
         files = new ArchiveLocation.Folder(folder).open();
@@ -80,6 +82,11 @@ public final class FaultyBucket implements AutoCloseable {
     public void suffer(Trouble next, int percentOfCalls) {
         percent = percentOfCalls;
         trouble = next;
+    }
+
+    /** Every call takes so long from now on. */
+    public void moveAway(Duration perCall) {
+        distance = perCall;
     }
 
     public void heal() {
@@ -107,6 +114,7 @@ public final class FaultyBucket implements AutoCloseable {
             Trouble now = random.nextInt(100) < percent ? trouble : Trouble.NONE;
             struck.merge(now, 1, Integer::sum);
             while (now == Trouble.STALLS && trouble == now) LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+            LockSupport.parkNanos(distance.toNanos());
             byte[] request = call.getRequestBody().readAllBytes();
             if (now == Trouble.DAMAGES) flipABit(request);
             // Real servers repeat parts of a request too, and those must not reach a log.

@@ -22,6 +22,11 @@ public interface ObjectStore extends AutoCloseable {
      */
     byte[] read(String key, long offset, int length) throws IOException;
 
+    /** @param onProgress runs as parts of a long answer arrive, if this store can tell */
+    default byte[] read(String key, long offset, int length, Runnable onProgress) throws IOException {
+        return read(key, offset, length);
+    }
+
     /**
      * @param folder empty, or ending with a slash
      * @param after only names that sort after this one are given

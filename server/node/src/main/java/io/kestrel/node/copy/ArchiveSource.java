@@ -1,6 +1,7 @@
 package io.kestrel.node.copy;
 
 import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveThreads;
 import io.kestrel.archive.ArchivedIndex;
 import io.kestrel.archive.ArchivedIndexes;
 import io.kestrel.archive.ArchivedLog;
@@ -108,15 +109,8 @@ final class ArchiveSource implements CopySource {
     }
 
     private static <T> CompletableFuture<T> call(Duration limit, Call<T> call) {
-        var answer = new CompletableFuture<T>();
-        Thread.ofVirtual().name("kestrel-archive-read").start(() -> {
-            try {
-                answer.complete(call.run());
-            } catch (IOException | RuntimeException failure) {
-                answer.completeExceptionally(failure);
-            }
-        });
-        return answer.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+        return ArchiveThreads.start(call::run)
+                .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof TimeoutException
                                 ? new CopyFailedException("it answers too slowly")

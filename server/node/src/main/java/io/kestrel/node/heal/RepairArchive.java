@@ -2,8 +2,10 @@ package io.kestrel.node.heal;
 
 import io.kestrel.archive.Archive;
 import io.kestrel.archive.ArchiveException;
+import io.kestrel.archive.ArchiveThreads;
 import io.kestrel.archive.ArchivedEntries;
 import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.archive.store.WatchedStore;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.node.config.NodeConfig;
@@ -13,8 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,11 +51,10 @@ final class RepairArchive {
         if (System.nanoTime() - restUntilNanos < 0) return List.of();
         var progressNanos = new AtomicLong(System.nanoTime());
         var abandoned = new AtomicBoolean();
-        var answer = new FutureTask<>(() -> read(request, () -> {
+        CompletableFuture<List<LogEntry>> answer = ArchiveThreads.start(() -> read(request, () -> {
             if (abandoned.get()) throw new CancellationException();
             progressNanos.set(System.nanoTime());
         }));
-        Thread.ofPlatform().name("kestrel-archive-repair").daemon().start(answer);
         try {
             while (!stopping.getAsBoolean()) {
                 try {
@@ -80,8 +81,8 @@ final class RepairArchive {
         UUID history = DataFolder.inspect(config.folder(), config.peer().cluster(), config.id())
                 .history();
         if (history == null) return List.of();
-        Archive archive = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ofSeconds(1));
-        onProgress.run();
+        Archive archive =
+                Archive.of(history, Archive.Kind.CLUSTER, new WatchedStore(store, onProgress), Duration.ofSeconds(1));
         long maxBytes = Math.ceilDiv(config.size().log().segmentBytes(), ANSWERS_PER_SEGMENT);
         return new ArchivedEntries(archive.log(), onProgress)
                 .leadingTo(request.anchor(), request.firstIndex(), request.lastIndex(), maxBytes);
