@@ -105,7 +105,7 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
     private boolean isTrue(Answer.Ground ground, Judged judged, long start, long end) {
         Fact.Member member = judged.member();
         long position = ground.position();
-        if (position < survey.acknowledgedBefore(start) || position > survey.furthestAt(end)) return false;
+        if (position < survey.knownBefore(start) || position > survey.furthestAt(end)) return false;
         // The condition comes first, then the limits, then the rules.
         Stream<Guard> guards = Stream.concat(
                 judged.index() == 0 ? judged.request().shared().stream() : Stream.empty(), member.guards().stream());
@@ -134,7 +134,7 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
     }
 
     private boolean couldBreakRuleIn(String message, Fact.Member member, Call call) {
-        long from = survey.acknowledgedBefore(call.start());
+        long from = survey.knownBefore(call.start());
         long until = survey.furthestAt(call.end());
         List<String> tags = member.labels().stream()
                 .flatMap(event -> event.tags().stream())

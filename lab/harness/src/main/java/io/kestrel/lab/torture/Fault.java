@@ -70,7 +70,13 @@ public enum Fault {
     /** Everywhere, just after a client has been told that an append is durable. */
     POWER_LOSS_AFTER_A_COMMIT(Reach.ALL, Edition.V3),
     /** The cluster keeps an archive, in a bucket that stalls, fails and damages bytes by turns. */
-    FAULTY_BUCKET(Reach.THROUGHOUT, Edition.V3);
+    FAULTY_BUCKET(Reach.THROUGHOUT, Edition.V3),
+    /** Single threads stall anywhere, on every voter, while the leadership leaves a node and returns to it. */
+    STALLED_THREADS(Reach.SCRIPTED, Edition.V4),
+    /** The leader's commit loop stalls in the middle of a round, until that node has lost the leadership and won it back. */
+    STALLED_ROUND(Reach.SCRIPTED, Edition.V4),
+    /** A hand-over times out with a batch in flight, and the leader is the last to apply that batch. */
+    FAILED_HAND_OVER(Reach.SCRIPTED, Edition.V4);
 
     /** Which nodes a fault may strike. */
     enum Reach {

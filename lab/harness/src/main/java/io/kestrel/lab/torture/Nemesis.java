@@ -35,6 +35,7 @@ final class Nemesis {
     private final Victims choice;
     private final RejoinEpisodes rejoin;
     private final CopyEpisodes copies;
+    private final StallEpisodes stalls;
     private final Edition edition;
     private boolean healed = true;
     private boolean replacementFailed;
@@ -63,6 +64,7 @@ final class Nemesis {
         expect = new Expectations(rig, workload, history, streams.expectations());
         rejoin = new RejoinEpisodes(rig, choice, machines, network, expect, dice);
         copies = new CopyEpisodes(rig, choice, machines, network, damage, dice);
+        stalls = new StallEpisodes(rig, choice, operator, workload, dice);
         this.edition = edition;
     }
 
@@ -86,6 +88,9 @@ final class Nemesis {
                 case COPY_SOURCE_DIES -> copies.sourceDies(episode);
                 case COPY_SOURCE_DAMAGED -> copies.sourceIsDamaged(episode);
                 case POWER_LOSS_WHILE_COMPRESSING -> new CompressionEpisodes(rig, machines, dice).powerFails(episode);
+                case STALLED_THREADS -> stalls.anywhere(episode);
+                case STALLED_ROUND -> stalls.inMidRound(episode);
+                case FAILED_HAND_OVER -> stalls.afterAFailedHandOver(episode);
                 default -> play(fault, episode);
             }
             if (replacementFailed) return false;
@@ -344,6 +349,9 @@ final class Nemesis {
                     COPY_SOURCE_DIES,
                     COPY_SOURCE_DAMAGED,
                     FAULTY_BUCKET,
+                    STALLED_THREADS,
+                    STALLED_ROUND,
+                    FAILED_HAND_OVER,
                     POWER_LOSS_WHILE_COMPRESSING,
                     AMNESIA,
                     MEMBERSHIP_CHANGE,

@@ -46,6 +46,7 @@ final class Rig implements AutoCloseable {
                 .customise(spec -> bucket == null ? spec : bucket.install(spec))
                 .customise(spec -> inNarrowTree(spec, options))
                 .customise(spec -> options.edition().includes(Edition.V3) ? Machine.compressingIfOdd(spec) : spec)
+                .customise(spec -> options.edition().includes(Edition.V4) ? Machine.withStallableThreads(spec) : spec)
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
                         .withMainClass(options.nodeMain())
                         .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)));

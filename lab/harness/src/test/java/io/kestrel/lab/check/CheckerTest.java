@@ -274,6 +274,14 @@ class CheckerTest {
                         Promise.DECLINED_IS_TRUE,
                         "a balance from before the call",
                         s -> s.request(s.capped("k", 1), byLimit(1, 1, 1))),
+                new Lie(Promise.DECLINED_IS_TRUE, "a balance from before what only a read has shown", s -> {
+                    Fact.Member unacknowledged = s.member("unacknowledged", 1);
+                    Fact.Attempt lost = s.attempt(new Answer.Unknown(""));
+                    Answer.Committed landed = s.commit(unacknowledged);
+                    s.read(ANY, 3, 10, false, 1, 2, 3);
+                    s.request(s.capped("k", 2), byLimit(2, 2, 2));
+                    s.add(new Fact.Request(List.of(), List.of(unacknowledged), List.of(lost, s.attempt(landed))));
+                }),
                 new Lie(Promise.DECLINED_IS_TRUE, "a balance from after the call", s -> {
                     s.request(s.capped("k", 3), byLimit(3, 3, 3));
                     commit(s, s.member("later", 1));

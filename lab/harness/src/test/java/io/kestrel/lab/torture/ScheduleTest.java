@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.lab.torture.load.Edition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,19 @@ class ScheduleTest {
                 FOLLOWER_LAGS:FOLLOWER SLOW_DISK:ANY FAILED_SYNC:ANY CLOCK_JUMP:LEADER
                 LEADER_TRANSFER:LEADER AMNESIA:SCRIPTED MEMBERSHIP_CHANGE:SCRIPTED WIPED_MAJORITY:FINALE
                 SWAPPED_SEGMENT:FINALE""");
+    }
+
+    @Test
+    void theSecondAndThirdEditionsKeepTheirsToo() {
+        assertThat(Fault.of(Edition.V3).stream()
+                        .filter(fault -> !Fault.of(Edition.V1).contains(fault))
+                        .map(fault -> fault + ":" + fault.reach())
+                        .collect(Collectors.joining(" ")))
+                .isEqualToIgnoringWhitespace("""
+                VOUCHED_RESTART:SCRIPTED FORKED_LOG:FINALE ACCEPTED_LOSS:FINALE REBOOT:ANY
+                RESTART_BESIDE_THE_DEAD:SCRIPTED COLD_START_WITH_LAGGARDS:SCRIPTED LEADER_LOST_DURING_CATCH_UP:SCRIPTED
+                EXPIRED_SEAL:SCRIPTED COPY_SOURCE_DIES:SCRIPTED COPY_SOURCE_DAMAGED:SCRIPTED
+                POWER_LOSS_WHILE_COMPRESSING:SCRIPTED POWER_LOSS_AFTER_A_COMMIT:ALL FAULTY_BUCKET:THROUGHOUT""");
     }
 
     @Test

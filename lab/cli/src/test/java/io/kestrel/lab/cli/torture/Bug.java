@@ -35,7 +35,11 @@ enum Bug {
     SUBSCRIPTION_SKIPS(
             Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.Subscriptions", "deliver")),
     /** A client's own deadline would hide this over gRPC, and the longer timeout of an append with no key would too. */
-    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.http.StoreRoutes", "group"));
+    ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.http.StoreRoutes", "group")),
+    /** It takes a resend for a duplicate of what was lost, and so calls its key reused. */
+    ENDED_EPOCH_KNOWS_A_LOST_KEY(
+            Fault.STALLED_ROUND, Promise.INVALID_IS_TRUE, new Gutted("node.commit.Epoch", "hasEnded")),
+    ENDED_EPOCH_DECLINES(Fault.FAILED_HAND_OVER, Promise.DECLINED_IS_TRUE, new Gutted("node.commit.Epoch", "hasEnded"));
 
     /** What is done to a method of the store. Types are named from {@code io.kestrel} down. */
     sealed interface Change {

@@ -30,8 +30,18 @@ class PlantedBugTest {
     Path folder;
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = PlantedRaces.NAMES)
     void theRunCatches(Bug bug) throws IOException, ClassNotFoundException {
+        assertIsCaught(bug, folder);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = PlantedRaces.NAMES)
+    void aRaceCanStillBePlanted(Bug bug) throws ClassNotFoundException {
+        BugPlanter.requireSoil(bug);
+    }
+
+    static void assertIsCaught(Bug bug, Path folder) throws IOException, ClassNotFoundException {
         BugPlanter.requireSoil(bug);
         long seed = Long.getLong("seed", ThreadLocalRandom.current().nextLong(1_000_000_000));
         var options = new TortureOptions(

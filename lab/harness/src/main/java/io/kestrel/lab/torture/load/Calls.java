@@ -40,6 +40,7 @@ final class Calls {
     private final HistoryWriter history;
     private final AtomicLong highestSeen = new AtomicLong();
     private final LongAdder commits = new LongAdder();
+    private final LongAdder attempts = new LongAdder();
     private final LongAccumulator newestCommitSentAt = new LongAccumulator(Math::max, Long.MIN_VALUE);
     /** Settled requests that are not recorded yet, since they may be sent again much later. */
     private final AtomicReferenceArray<@Nullable Exchange> remembered = new AtomicReferenceArray<>(REMEMBERED);
@@ -58,6 +59,11 @@ final class Calls {
 
     long commits() {
         return commits.sum();
+    }
+
+    /** How many attempts at an append have ended. */
+    long attempts() {
+        return attempts.sum();
     }
 
     /** @param time by the history's clock */
@@ -102,6 +108,7 @@ final class Calls {
     boolean attempt(Exchange exchange, Door door, Duration timeout) {
         long sentAt = history.now();
         List<AppendResult> results = exchange.attempt(door, timeout, history);
+        attempts.increment();
         for (AppendResult result : results) {
             if (!(result instanceof AppendResult.Committed committed)) continue;
             saw(committed.last());

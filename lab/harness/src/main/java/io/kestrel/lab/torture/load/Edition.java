@@ -10,9 +10,11 @@ public enum Edition {
     /** With limits, rules, closed keys and the seal. */
     V2,
     /** With files that are copied, archived and compressed. */
-    V3;
+    V3,
+    /** With threads that stall alone. */
+    V4;
 
-    public static final Edition LATEST = V3;
+    public static final Edition LATEST = V4;
 
     public boolean includes(Edition other) {
         return compareTo(other) >= 0;

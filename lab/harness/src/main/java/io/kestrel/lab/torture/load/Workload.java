@@ -32,6 +32,11 @@ public final class Workload implements AutoCloseable {
 
     private static final int RUSHES_PER_SECOND = 2;
 
+    /** Longer than a client rests before it sends again. */
+    private static final Duration QUIET = Duration.ofMillis(600);
+
+    private static final Duration TIME_TO_FALL_QUIET = Duration.ofSeconds(8);
+
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /**
@@ -62,6 +67,7 @@ public final class Workload implements AutoCloseable {
     private final LongAdder errandsStarted = new LongAdder();
     private final LongAdder errandsHeldBack = new LongAdder();
     private volatile boolean running = true;
+    private volatile boolean lulled;
 
     public Workload(List<Target> targets, Keyring keys, int rate, Edition edition, HistoryWriter history, Dice dice) {
         this.history = history;
@@ -95,7 +101,7 @@ public final class Workload implements AutoCloseable {
         if (!hasLimits()) return;
         var quotas = new Quotas(doors, calls, words, readers, history);
         pace(varied / 4, quotas::anyErrand);
-        quotas.admins(() -> running, dice).forEach(admin -> spawn(errandsUnderWay, admin));
+        quotas.admins(this::goesOn, dice).forEach(admin -> spawn(errandsUnderWay, admin));
         if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
     }
 
@@ -128,6 +134,17 @@ public final class Workload implements AutoCloseable {
         long deadline = System.nanoTime() + Duration.ofSeconds(10).toNanos();
         while (!calls.hasCommittedOneSentAfter(since) && System.nanoTime() - deadline < 0)
             LockSupport.parkNanos(200_000);
+    }
+
+    /** No errand is due until it is closed. Returns once those under way seem to have ended, or have had time to. */
+    public Lull lull() {
+        lulled = true;
+        Patience.within(TIME_TO_FALL_QUIET, () -> {
+            long attempts = calls.attempts();
+            Patience.pause(QUIET);
+            return calls.attempts() == attempts;
+        });
+        return new Lull(doors, calls, words, dice.split(), task -> spawn(errandsUnderWay, task), () -> lulled = false);
     }
 
     /** How much of the load was really offered, once it has settled. */
@@ -221,6 +238,7 @@ public final class Workload implements AutoCloseable {
             long started = 0;
             long due = 0;
             for (long origin = System.nanoTime(); running; LockSupport.parkNanos(500_000)) {
+                if (lulled) origin += sitOutLull();
                 due = (System.nanoTime() - origin) / 1_000 * perSecond / 1_000_000;
                 for (; started < due && !isBehindWithItsOwnWork(); started++) {
                     if (!room.tryAcquire()) continue;
@@ -246,8 +264,20 @@ public final class Workload implements AutoCloseable {
         return SCHEDULER.getQueuedVirtualThreadCount() > MOST_WAITING_TO_RUN;
     }
 
+    private boolean goesOn() {
+        sitOutLull();
+        return running;
+    }
+
+    /** Returns how many nanoseconds that took. */
+    private long sitOutLull() {
+        long began = System.nanoTime();
+        while (lulled && running) Patience.pause(Duration.ofMillis(5));
+        return System.nanoTime() - began;
+    }
+
     private void raiseStorms(int crowd, Dice own) {
-        while (!Patience.within(Duration.ofSeconds(own.between(2, 10)), () -> !running)) {
+        while (!Patience.within(Duration.ofSeconds(own.between(2, 10)), () -> !running) && goesOn()) {
             String code = words.unique("storm:");
             boolean tolerant = own.percent(50);
             int limit = tolerant ? crowd / 3 : 10;

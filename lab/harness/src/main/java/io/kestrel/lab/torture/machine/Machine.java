@@ -63,6 +63,15 @@ public final class Machine {
         return spec.number() % 2 == 1 ? spec.plusJvmFlags(COMPRESSES) : spec;
     }
 
+    public static NodeSpec withStallableThreads(NodeSpec spec) {
+        return spec.plusJvmFlags(ThreadStall.flagFor(folderOf(spec)));
+    }
+
+    /** Only one at a time, and only on a node {@link #withStallableThreads}. */
+    public ThreadStall stallAThread(String methods, int callsSpared) {
+        return ThreadStall.order(folder, methods, callsSpared);
+    }
+
     public boolean compresses() {
         return node.spec().jvmFlags().contains(COMPRESSES);
     }
