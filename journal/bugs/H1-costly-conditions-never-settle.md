@@ -14,7 +14,7 @@ nothing. An append that took longer than its timeout even alone could never sett
 ## Fix
 
 - **A resend goes on.** When an attempt runs out of time, the leader keeps how far each clause and balance was counted
-  (`Progress`, in `UnfinishedChecks`), under the append's key. Those are facts about committed events, so they stay true
+  (`CheckProgress`, in `UnfinishedChecks`), under the append's key. Those are facts about committed events, so they stay true
   whoever leads. They are taken over only for the same question, and not from an index that has been replaced.
 - **One question can be split.** The first attempt asks about the whole log, as before. Its resend asks about a quarter
   of the stretch that failed, and doubles that after each success (`RunningCount`). No clock is needed for this.
@@ -32,7 +32,7 @@ in a clause. A timeout must still be long enough for that.
 ## Test
 
 `ExpensiveQueryTest.aCrowdOfConditionsThatEachOutlastTheirDeadlineAllSettleAndAreCountedExactly` resends to a real node.
-`ProgressTest` holds clauses, limits and rules to exact counts across many attempts, `UnfinishedChecksTest` has the rules
+`CheckProgressTest` holds clauses, limits and rules to exact counts across many attempts, `UnfinishedChecksTest` has the rules
 for room, and `LongWalksTest` the turns.
 
 ## Cost

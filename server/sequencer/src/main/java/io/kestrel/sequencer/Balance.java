@@ -59,7 +59,7 @@ abstract sealed class Balance extends RunningCount {
         /** The types are the rule's own. */
         @Override
         long questionBytes() {
-            return Progress.bytesOf(List.of(tag));
+            return CheckProgress.bytesOf(List.of(tag));
         }
 
         @Override
@@ -108,7 +108,7 @@ abstract sealed class Balance extends RunningCount {
 
         @Override
         long questionBytes() {
-            return Progress.bytesOf(limit.taken()) + Progress.bytesOf(limit.returned());
+            return CheckProgress.bytesOf(limit.taken()) + CheckProgress.bytesOf(limit.returned());
         }
 
         private static boolean isTypesOn(List<String> tags, List<Query.Item> items) {

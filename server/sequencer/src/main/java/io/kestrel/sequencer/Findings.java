@@ -64,7 +64,7 @@ public final class Findings {
 
         @Override
         long questionBytes() {
-            return Progress.bytesOf(clause.query());
+            return CheckProgress.bytesOf(clause.query());
         }
     }
 
@@ -115,15 +115,15 @@ public final class Findings {
     }
 
     /** Also after {@link #advance} has thrown. */
-    public Progress progress() {
-        return Progress.of(counts());
+    public CheckProgress progress() {
+        return CheckProgress.of(counts());
     }
 
     /**
      * Takes over what an earlier attempt has counted. They are of no use until they have been advanced again, to a head no
      * earlier than any that the other attempt saw.
      */
-    public void continueFrom(Progress earlier, RuleSet expected) {
+    public void continueFrom(CheckProgress earlier, RuleSet expected) {
         if (earlier.size() > counts().size()) balancesUnder(expected);
         earlier.passTo(counts());
     }

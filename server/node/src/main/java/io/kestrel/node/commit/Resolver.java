@@ -20,9 +20,9 @@ import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.CheckProgress;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
-import io.kestrel.sequencer.Progress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -159,7 +159,7 @@ final class Resolver {
     private Findings advanceAcrossResends(PendingAppend pending) {
         int generation = indexed.generation();
         // Before the view is taken, which then reaches as far as anything that was counted.
-        Progress earlier = unfinished.get(pending.key(), generation);
+        CheckProgress earlier = unfinished.get(pending.key(), generation);
         IndexView view = indexed.view();
         if (indexed.generation() != generation) throw Unavailable.notReady();
         RuleSet rules = commitLoop.rules(view);

@@ -1,6 +1,6 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.sequencer.Progress;
+import io.kestrel.sequencer.CheckProgress;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -19,7 +19,7 @@ final class UnfinishedChecks {
     private static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int ENTRY_BYTES = 256;
 
-    private record Entry(Progress progress, int indexGeneration, long bytes, long savedNanos) {}
+    private record Entry(CheckProgress progress, int indexGeneration, long bytes, long savedNanos) {}
 
     private final long roomBytes;
     private final LongSupplier clock;
@@ -37,7 +37,7 @@ final class UnfinishedChecks {
 
     /** Null unless it was counted in this generation of the index. */
     @Nullable
-    Progress get(String key, int indexGeneration) {
+    CheckProgress get(String key, int indexGeneration) {
         if (heldBytes == 0) return null;
         synchronized (this) {
             return entries.get(key) instanceof Entry entry && entry.indexGeneration == indexGeneration
@@ -46,13 +46,14 @@ final class UnfinishedChecks {
         }
     }
 
-    synchronized void save(String key, int indexGeneration, Progress progress) {
+    synchronized void save(String key, int indexGeneration, CheckProgress progress) {
         long nowNanos = clock.getAsLong();
         long bytes = ENTRY_BYTES + 2L * key.length() + progress.bytes();
         if (!hasRoom(key, bytes)) sweep(nowNanos);
         if (!hasRoom(key, bytes)) return;
         heldBytes += bytes - bytesOf(key);
-        Progress furthest = get(key, indexGeneration) instanceof Progress other ? progress.orFurther(other) : progress;
+        CheckProgress furthest =
+                get(key, indexGeneration) instanceof CheckProgress other ? progress.orFurther(other) : progress;
         entries.put(key, new Entry(furthest, indexGeneration, bytes, nowNanos));
     }
 

@@ -7,13 +7,13 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Query;
+import io.kestrel.sequencer.CheckProgress;
 import io.kestrel.sequencer.Findings;
-import io.kestrel.sequencer.Progress;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class UnfinishedChecksTest {
-    private static final Progress PROGRESS = new Findings(
+    private static final CheckProgress PROGRESS = new Findings(
                     Group.of(Append.of(Event.of("Sold")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")))))
             .progress();
 

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** How far some {@link Findings} had come, for a resend to go on from. It is immutable, and holds none of the append's events. */
-public final class Progress {
+public final class CheckProgress {
     /** A state, its question and its slot. */
     private static final int COUNT_BYTES = 96;
 
@@ -14,13 +14,13 @@ public final class Progress {
     private final List<RunningCount.State> states;
     private final long bytes;
 
-    private Progress(List<RunningCount.State> states, long bytes) {
+    private CheckProgress(List<RunningCount.State> states, long bytes) {
         this.states = states;
         this.bytes = bytes;
     }
 
-    static Progress of(List<RunningCount> counts) {
-        return new Progress(
+    static CheckProgress of(List<RunningCount> counts) {
+        return new CheckProgress(
                 counts.stream().map(RunningCount::state).toList(),
                 counts.stream()
                         .mapToLong(count -> COUNT_BYTES + count.questionBytes())
@@ -28,11 +28,11 @@ public final class Progress {
     }
 
     /** Copies of one request may be under way together, and the slower must not undo the other's work. */
-    public Progress orFurther(Progress other) {
+    public CheckProgress orFurther(CheckProgress other) {
         List<RunningCount.State> furthest = new ArrayList<>(states);
         for (int i = 0; i < Math.min(size(), other.size()); i++)
             furthest.set(i, states.get(i).orFurther(other.states.get(i)));
-        return new Progress(furthest, bytes);
+        return new CheckProgress(furthest, bytes);
     }
 
     /** About what it takes of the heap. */

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** No attempt has time for a tenth of the log, which keeps growing. Their resends still count it exactly. */
-class ProgressTest {
+class CheckProgressTest {
     private static final int SOLD = 500;
     private static final int POSITIONS_AN_ATTEMPT = 40;
     private static final Query SALES = Query.typeAndTags("Sold", "show:1");
@@ -33,7 +33,7 @@ class ProgressTest {
 
     private final PlainLog log = new PlainLog();
     private RuleSet rules = RuleSet.EMPTY;
-    private @Nullable Progress saved;
+    private @Nullable CheckProgress saved;
 
     @BeforeEach
     void sell() {
