@@ -25,7 +25,10 @@ class HungDiskScenariosTest {
             ailment.strike(followers.getFirst(), cluster);
             cluster.runFor(sickForMillis);
 
-            restart(followers.getLast());
+            followers.getLast().kill();
+            // The simulated network lets a call to a dying process time out. That wait is not what is measured here.
+            cluster.runFor(1300);
+            followers.getLast().start();
 
             assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(1000);
             assertThat(cluster.countNotes("gives up")).as(cluster::describe).isOne();
