@@ -23,13 +23,16 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -136,6 +139,44 @@ class Http2Test extends GatewayTest {
             assertThat(gateway.bytesInFlight()).isLessThan(BUDGET_BYTES / 2);
             assertServes();
         }
+    }
+
+    @Test
+    void connectionsThatNeverFinishAFrameOrABlockOfHeadersAreClosedOnceTheyHoldTooMuch() throws Exception {
+        int connections = (int) (BUDGET_BYTES / (48 << 10));
+        byte[] frames = new Frames()
+                .setting(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0)
+                .call(1, "Exchange")
+                .add(Http2FrameTypes.HEADERS, 0, 3, new byte[16_000])
+                .add(Http2FrameTypes.CONTINUATION, 0, 3, new byte[16_000])
+                .bytes();
+        List<Socket> sockets = new ArrayList<>();
+        var closed = new AtomicInteger();
+        try {
+            for (int i = 0; i < connections && closed.get() == 0; i++) {
+                Socket socket = open();
+                sockets.add(socket);
+                socket.getOutputStream().write(frames, 0, frames.length - 1);
+                for (Frame frame = next(socket); frame.type() != Http2FrameTypes.HEADERS; ) frame = next(socket);
+                Thread.startVirtualThread(() -> countClose(socket, closed));
+            }
+            await("one to be closed", () -> closed.get() > 0);
+        } catch (EOFException | SocketException _) {
+            // It was closed before its call had been answered.
+            assertThat(sockets).hasSizeGreaterThan(100);
+        } finally {
+            for (Socket socket : sockets) socket.close();
+        }
+        assertServes();
+    }
+
+    private static void countClose(Socket socket, AtomicInteger closed) {
+        try {
+            socket.getInputStream().readAllBytes();
+        } catch (IOException _) {
+            // A reset is a close too.
+        }
+        closed.incrementAndGet();
     }
 
     @Test

@@ -46,6 +46,9 @@ public final class AdmissionControl {
 
     private final EventStore store;
     private final MemoryAccount memory;
+    /** For frames on their way in or out. They lie outside the heap, and no load of requests may leave them without room. */
+    private final MemoryAccount buffers;
+
     private final Groups anonymous;
     /** Weak, so that a revoked token's entry goes with its last call. */
     private final Map<TokenState, Groups> groupsByToken = new WeakHashMap<>();
@@ -65,20 +68,18 @@ public final class AdmissionControl {
     private int unstartedThreads;
     private volatile boolean closing;
 
-    private record Groups(MemoryAccount.Group requests, MemoryAccount.Group streams) {
-        Groups(MemoryAccount memory, boolean writes) {
-            this(memory.newGroup(writes), memory.newGroup(false));
-        }
+    private record Groups(MemoryAccount.Group requests, MemoryAccount.Group streams, MemoryAccount.Group buffers) {
 
         Client.Shares newShares() {
-            return new Client.Shares(requests.newShare(), streams.newShare());
+            return new Client.Shares(requests.newShare(), streams.newShare(), buffers.newShare());
         }
     }
 
     public AdmissionControl(EventStore store) {
         this.store = store;
         this.memory = store.memory();
-        this.anonymous = new Groups(memory, false);
+        this.buffers = new MemoryAccount(memory.totalBytes(), 0);
+        this.anonymous = newGroups(false);
         this.pages = new PagePool(memory.newGroup(false));
         long ownClient = clients.incrementAndGet();
         this.contact = new ContactCheck(
@@ -107,8 +108,12 @@ public final class AdmissionControl {
 
     synchronized Client.Shares newShares(TokenState token) {
         return groupsByToken
-                .computeIfAbsent(token, _ -> new Groups(memory, token.grants(Grant.APPEND)))
+                .computeIfAbsent(token, _ -> newGroups(token.grants(Grant.APPEND)))
                 .newShares();
+    }
+
+    private Groups newGroups(boolean writes) {
+        return new Groups(memory.newGroup(writes), memory.newGroup(false), buffers.newGroup(false));
     }
 
     /** Runs {@code work} on a virtual thread, unless that thread waits too long for its start. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Client extends ChannelInboundHandlerAdapter {
     /** Its codec's buffers and tables. */
     private static final int CONNECTION_BYTES = 16 << 10;
+    /** The charge for the connection covers so much of its unfinished frames. */
+    private static final int FREE_BUFFER_BYTES = 8 << 10;
     /** About the most that either server writes to a socket that takes no more. */
     private static final int UNWRITTEN_BYTES = 192 << 10;
 
@@ -26,10 +28,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private static final long REVOKED_GRACE_SECONDS = 2;
 
     /** @param streams for what stays open, and is apart so that no crowd of subscribers can get an append refused */
-    record Shares(Share requests, Share streams) {
+    record Shares(Share requests, Share streams, Share buffers) {
         void close() {
             requests.close();
             streams.close();
+            buffers.close();
         }
     }
 
@@ -45,6 +48,8 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private BooleanSupplier awaitsAnswer = () -> false;
     private Charge connection = Charge.NONE;
     private Charge unwritten = Charge.NONE;
+    private Charge buffers = Charge.NONE;
+    private boolean removed;
 
     Client(long id, AdmissionControl admission, Shares anonymous) {
         this.id = id;
@@ -66,6 +71,15 @@ public final class Client extends ChannelInboundHandlerAdapter {
     /** @param condition whether the node is working on a request, which is answered even if its token is revoked */
     public void awaitsAnswerWhile(BooleanSupplier condition) {
         awaitsAnswer = condition;
+    }
+
+    /** Returns whether there is room for what its codec now holds of unfinished frames. If not, it must be closed. */
+    public boolean tryHoldBuffers(long bytes) {
+        long chargedBytes = bytes > FREE_BUFFER_BYTES && !removed ? bytes : 0;
+        if (chargedBytes == buffers.bytes()) return true;
+        buffers.release();
+        buffers = shares.buffers().open();
+        return buffers.tryGrow(chargedBytes);
     }
 
     public Share requests() {
@@ -92,7 +106,9 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
+        removed = true;
         disown();
+        buffers.release();
         unwritten.release();
         anonymous.close();
         sharesByToken.values().forEach(Shares::close);

@@ -67,6 +67,7 @@ final class Http2Connection extends ByteToMessageDecoder {
     private final Http2FrameReader reader =
             new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, LONGEST_HEADERS_BYTES));
     private final Frames frames = new Frames();
+    private final SplitHeaders splitHeaders = new SplitHeaders(LONGEST_HEADERS_BYTES);
     private final IntObjectMap<GrpcStream> streams = new IntObjectHashMap<>();
     /** Those that have something to send, and wait only for the socket or for the connection's window. */
     private final Queue<GrpcStream> senders = new ArrayDeque<>();
@@ -75,6 +76,9 @@ final class Http2Connection extends ByteToMessageDecoder {
     private int lastStreamId;
     private int firstSendWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
     private int unacknowledgedBytes;
+    /** The whole buffer in which the start of a frame waits for its end. */
+    private int unfinishedBytes;
+
     private int framesInPass;
     private int settingsSinceCheck;
     private int silentChecks;
@@ -88,7 +92,7 @@ final class Http2Connection extends ByteToMessageDecoder {
         this.client = client;
         this.onCall = onCall;
         this.lane = FairScheduler.of(channel.eventLoop(), LoadShedder::new).newLane();
-        this.writer = new Http2Writer(channel);
+        this.writer = new Http2Writer(channel, this::chargeBuffers);
         client.awaitsAnswerWhile(() -> streams.values().stream().anyMatch(GrpcStream::awaitsAnswer));
     }
 
@@ -109,7 +113,7 @@ final class Http2Connection extends ByteToMessageDecoder {
         silentChecks = 0;
         if (++framesInPass == FRAMES_PER_PASS) awaitTurn();
         if (failed) in.skipBytes(in.readableBytes());
-        else if (greeted) reader.readFrame(context, in, frames);
+        else if (greeted) readFrame(context, in);
         else readPreface(in);
     }
 
@@ -118,6 +122,8 @@ final class Http2Connection extends ByteToMessageDecoder {
     public void channelReadComplete(ChannelHandlerContext context) {
         framesInPass = 0;
         discardSomeReadBytes();
+        unfinishedBytes = internalBuffer().capacity();
+        chargeBuffers();
     }
 
     @Override
@@ -190,6 +196,20 @@ final class Http2Connection extends ByteToMessageDecoder {
             channel.config().setAutoRead(!writer.isClogged());
             return false;
         });
+    }
+
+    private void readFrame(ChannelHandlerContext context, ByteBuf in) throws Http2Exception {
+        int from = in.readerIndex();
+        reader.readFrame(context, in, frames);
+        splitHeaders.taken(in, from, in.readerIndex());
+    }
+
+    private void chargeBuffers() {
+        if (failed || client.tryHoldBuffers(unfinishedBytes + splitHeaders.heldBytes() + writer.unchargedBytes()))
+            return;
+        failed = true;
+        // From below TLS, whose orderly shutdown would keep the buffers while it waited for the client.
+        channel.pipeline().firstContext().close();
     }
 
     private void readPreface(ByteBuf in) throws Http2Exception {

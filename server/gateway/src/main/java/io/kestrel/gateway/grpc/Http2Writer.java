@@ -28,13 +28,15 @@ final class Http2Writer {
     private static final int MOST_UNWRITTEN_BYTES = 3 * FULL_BUFFER_BYTES;
 
     private final Channel channel;
+    private final Runnable onFlushed;
     private final Http2HeadersEncoder hpack = new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.NEVER_SENSITIVE, true);
     private final Runnable flush = this::flush;
     private @Nullable ByteBuf out;
     private long windowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 
-    Http2Writer(Channel channel) {
+    Http2Writer(Channel channel, Runnable onFlushed) {
         this.channel = channel;
+        this.onFlushed = onFlushed;
     }
 
     /** How large a DATA frame may be now. */
@@ -107,6 +109,14 @@ final class Http2Writer {
         if (full == null) return;
         channel.writeAndFlush(full, channel.voidPromise());
         if (isClogged()) channel.config().setAutoRead(false);
+        onFlushed.run();
+    }
+
+    /** What waits for the socket. Once that makes the connection unwritable, its {@code Client} pays instead. */
+    long unchargedBytes() {
+        return channel.isWritable()
+                ? channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable()
+                : 0;
     }
 
     boolean isClogged() {
