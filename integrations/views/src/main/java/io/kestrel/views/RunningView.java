@@ -59,6 +59,7 @@ public final class RunningView implements AutoCloseable {
         try {
             Schema.ensure(database);
             database.schemaChange(sql -> {
+                if (file != null) H2File.dropIfInDoubt(sql, view);
                 new Versions(view, database.dialect()).register(sql);
                 return true;
             });

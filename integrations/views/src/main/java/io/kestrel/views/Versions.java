@@ -96,9 +96,13 @@ record Versions(View view, Dialect dialect) {
         return retired.stream().map(Row::version).toList();
     }
 
+    /** A view's versions in another table that has the same columns. */
+    static List<Row> listedIn(Sql sql, String table, String view) throws SQLException {
+        return sql.query("SELECT * FROM " + table + " WHERE view_name = ?", Versions::row, view);
+    }
+
     /** Leaves the four tables of {@link Schema} as they are. */
-    static void dropTablesOfEveryView(Sql sql) throws SQLException {
-        List<Row> known = sql.query(SELECT, Versions::row);
+    static void dropWithSqlViews(Sql sql, List<Row> known) throws SQLException {
         for (Row row : known) {
             for (String table : row.tables()) sql.execute("DROP VIEW IF EXISTS " + table);
         }

@@ -64,7 +64,7 @@ public final class View {
      *
      * @param database should be a pool, with a connection for each partition and three more
      * @throws ViewException if the database cannot be reached, knows this version with another definition, or is an H2
-     *     file and the view lacks {@link Builder#rebuildAfterACrash}
+     *     file that has crashed and the view lacks {@link Builder#rebuildAfterACrash}
      */
     public RunningView start(KestrelClient client, DataSource database) {
         return RunningView.start(this, client, database);
@@ -222,9 +222,9 @@ public final class View {
         }
 
         /**
-         * Needed on an H2 file, where a crash can leave a part of a transaction behind, and ignored elsewhere. After a crash,
-         * {@code start} then empties the view's {@linkplain #table tables} and applies the log again. So the handler must write
-         * to no others.
+         * For an H2 file, where a crash can leave a part of a transaction behind. Without this, {@code start} then refuses the
+         * view. With it, {@code start} empties the view's {@linkplain #table tables} and applies the log again, so the handler
+         * must write to no others.
          */
         public Builder rebuildAfterACrash() {
             mayBeRebuilt = true;

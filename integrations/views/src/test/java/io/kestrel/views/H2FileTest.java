@@ -24,10 +24,29 @@ class H2FileTest extends ViewFixture {
     }
 
     @Test
-    void aViewThatMayNotBeRebuiltIsRefused() {
-        assertThatThrownBy(() -> start(seats().onEvent(this::apply)))
-                .isInstanceOf(ViewException.class)
-                .hasMessageContaining("rebuildAfterACrash");
+    void aViewThatMayNotBeRebuiltIsRefusedAfterACrashWhateverOtherViewsDo() throws Exception {
+        View plain = seats().onEvent(this::apply);
+        View other = View.named("other", plain.query()).rebuildAfterACrash().onEvent((_, _) -> {});
+        start(other);
+        Position last = append("A:1");
+        awaitRows(start(plain), last, "A:1");
+        crash();
+        start(other).close();
+
+        assertThatThrownBy(() -> start(plain)).isInstanceOf(ViewException.class).hasMessageContaining("rebuildAfterACrash");
+        assertThat(rows()).containsExactly("A:1");
+        awaitRows(start(counting()), last, "A:1");
+    }
+
+    @Test
+    void aFileThatAnEarlierBuildClosedIsTrusted() throws Exception {
+        View plain = seats().onEvent(this::apply);
+        RunningView first = start(plain);
+        awaitRows(first, append("A:1"), "A:1");
+        first.close();
+        database.execute("DROP TABLE kestrel_view_closed, kestrel_view_in_doubt");
+
+        awaitRows(start(plain), append("A:2"), "A:12");
     }
 
     @Test
