@@ -1,5 +1,7 @@
 package io.kestrel.views;
 
+import io.kestrel.model.Position;
+import java.util.HashMap;
 import io.kestrel.client.KestrelClient;
 import java.sql.SQLException;
 import java.util.List;
@@ -55,9 +57,11 @@ final class Coordinator {
                 }
                 return leases.live(sql);
             });
-            stopWorkersThatWereFencedOff(database.autoCommitted(Checkpoints.of(view)::all));
+            stopWorkersWhoseCheckpointsHaveChanged();
             found = assign(leases.peers(live), history);
             database.autoCommitted(sql -> endTransactionsOfTheSilent(sql, live));
+            int lost = database.endLostTransactions();
+            if (lost > 0) LOG.warn("{} has ended {} transactions whose connections it had lost", view, lost);
         } catch (Exception e) {
             found = Failures.describe(e);
             if (!found.equals(trouble)) LOG.warn("{} cannot renew its lease or take over: {}", view, found);
@@ -99,11 +103,21 @@ final class Coordinator {
         }
     }
 
-    /** A worker would notice only at its next write. If the partition is still this instance's, a new one claims it back. */
-    private void stopWorkersThatWereFencedOff(List<Checkpoints.Row> checkpoints) {
-        for (Checkpoints.Row row : checkpoints) {
+    /**
+     * Another instance has fenced it off, or the database has gone back. A worker would notice only at its next write. If the
+     * partition is still this instance's, a new one claims it from where it really is.
+     */
+    private void stopWorkersWhoseCheckpointsHaveChanged() throws Exception {
+        // Noted first, so that the checkpoints must hold all of it.
+        Map<Integer, Position> committed = new HashMap<>();
+        workers.forEach((partition, worker) -> {
+            if (worker.hasClaimed()) committed.put(partition, worker.position());
+        });
+        for (Checkpoints.Row row : database.autoCommitted(Checkpoints.of(view)::all)) {
             PartitionWorker worker = workers.get(row.partition());
-            if (worker != null && worker.hasClaimed() && !leases.instance().equals(row.owner())) worker.stop();
+            Position reached = committed.get(row.partition());
+            if (worker == null || reached == null) continue;
+            if (!leases.instance().equals(row.owner()) || reached.isAfter(row.position())) worker.stop();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.views;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.sql.Connection;
@@ -29,6 +31,9 @@ final class Database {
     private final String view;
     private final String instance;
 
+    /** The session of each transaction that is under way. */
+    private final Map<Object, Integer> sessionsInUse = new ConcurrentHashMap<>();
+
     /** Shared by each piece of work, and taken for the last. */
     private final ReadWriteLock use = new ReentrantReadWriteLock();
 
@@ -54,10 +59,20 @@ final class Database {
 
     /** If this throws, the transaction may still have committed. */
     <T> T transaction(Work<T> work) throws Exception {
-        return committing(sql -> {
-            dialect.begin(sql, view, instance);
-            return work.run(sql);
-        });
+        Object transaction = new Object();
+        try {
+            return committing(sql -> {
+                sessionsInUse.put(transaction, dialect.begin(sql, view, instance));
+                return work.run(sql);
+            });
+        } finally {
+            sessionsInUse.remove(transaction);
+        }
+    }
+
+    /** Ends this instance's transactions whose connections it has lost, and returns how many there were. */
+    int endLostTransactions() throws Exception {
+        return autoCommitted(sql -> dialect.endLostTransactions(sql, view, instance, sessionsInUse::containsValue));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.kestrel.views;
 
+import java.util.function.IntPredicate;
 import java.sql.SQLException;
 import java.util.Set;
 
@@ -14,8 +15,19 @@ interface Dialect {
     /**
      * Labels the current transaction as this instance's, for {@link #endTransactionsExcept}, and limits its waits for locks.
      * Otherwise workers that wait for a frozen instance could hold every connection, and leave none with which to end it.
+     * Returns the number of the session, or 0 if the database gives none.
      */
-    default void begin(Sql sql, String view, String instance) throws SQLException {}
+    default int begin(Sql sql, String view, String instance) throws SQLException {
+        return 0;
+    }
+
+    /**
+     * A connection can break without the database's noticing, and its session then keeps its row locks for hours. Ends the
+     * instance's transactions that are in no session that it still uses, and returns how many.
+     */
+    default int endLostTransactions(Sql sql, String view, String instance, IntPredicate isInUse) throws SQLException {
+        return 0;
+    }
 
     /** A frozen instance keeps its row locks, and would hold up its successor until it woke. Returns how many were ended. */
     default int endTransactionsExcept(Sql sql, String view, Set<String> liveInstances) throws SQLException {

@@ -101,7 +101,7 @@ final class H2File {
 
     /** It can be repeated if it was cut short. The mark is gone from the disk before any view writes. */
     private static boolean takeOver(Sql sql) throws SQLException {
-        boolean wasClosed = exists(sql, CLOSED) || wasClosedByABuildThatLeftNoMark(sql);
+        boolean wasClosed = wasClosed(sql);
         sql.execute("CREATE TABLE IF NOT EXISTS " + IN_DOUBT + " (view_name VARCHAR, view_version INTEGER, stage VARCHAR,"
                 + " fingerprint VARCHAR, table_names VARCHAR)");
         sql.execute("DROP TABLE IF EXISTS " + CLOSED);
@@ -115,9 +115,9 @@ final class H2File {
         return sync(sql);
     }
 
-    /** An instance gives up its lease as it closes. */
-    private static boolean wasClosedByABuildThatLeftNoMark(Sql sql) throws SQLException {
-        return !exists(sql, IN_DOUBT)
+    /** An earlier build neither makes the mark nor removes it, but each instance gives up its lease as it closes. */
+    private static boolean wasClosed(Sql sql) throws SQLException {
+        return (exists(sql, CLOSED) || !exists(sql, IN_DOUBT))
                 && exists(sql, "kestrel_view_leases")
                 && sql.query("SELECT 1 FROM kestrel_view_leases", row -> true).isEmpty();
     }

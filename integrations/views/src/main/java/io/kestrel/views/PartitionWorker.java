@@ -35,8 +35,9 @@ final class PartitionWorker {
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile @Nullable String trouble;
     private volatile boolean hasClaimed;
+    private volatile Position position = Position.START;
+    private volatile @Nullable Long applyingSinceNanos;
 
-    private Position position = Position.START;
     private int batchSize;
     private int eventFailures;
     private int outageFailures;
@@ -66,6 +67,11 @@ final class PartitionWorker {
         return hasClaimed;
     }
 
+    /** As far as it has committed. */
+    Position position() {
+        return position;
+    }
+
     boolean hasEnded() {
         return !thread.isAlive();
     }
@@ -77,7 +83,10 @@ final class PartitionWorker {
     /** What keeps this worker from the database or the log, if anything does. */
     @Nullable
     String trouble() {
-        return trouble;
+        Long since = applyingSinceNanos;
+        if (trouble != null || since == null || System.nanoTime() - since < view.lease().toNanos()) return trouble;
+        return "Partition " + partition + " has spent longer than a lease on the events after position " + position
+                + ". Its handler, or the database, may hang.";
     }
 
     private void run() {
@@ -126,7 +135,7 @@ final class PartitionWorker {
             List<StoredEvent> batch = events.subList(done, end);
             Position to = end == events.size() ? through : events.get(end - 1).position();
             try {
-                if (!writer.apply(position, batch, to)) return false;
+                if (!apply(batch, to)) return false;
                 batchSize = (int) Math.min(2L * batchSize, view.batchSize());
             } catch (Exception | Error failure) {
                 if (!parkOrPause(batch, failure)) continue;
@@ -140,6 +149,15 @@ final class PartitionWorker {
             onCommit.run();
         }
         return true;
+    }
+
+    private boolean apply(List<StoredEvent> batch, Position to) throws Exception {
+        applyingSinceNanos = System.nanoTime();
+        try {
+            return writer.apply(position, batch, to);
+        } finally {
+            applyingSinceNanos = null;
+        }
     }
 
     /** Returns true if the batch was one event, which is now parked. Otherwise it is time to try again. */

@@ -1,5 +1,7 @@
 package io.kestrel.views;
 
+import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
@@ -14,30 +16,47 @@ final class PostgresDialect implements Dialect {
     private static final long SCHEMA_LOCK = 0x4b65737472656c56L;
 
     private static final String LABEL = "kestrel-view ";
+
+    /** Of the view whose hash is its argument. The table's number tells it from a namesake in another schema. */
+    private static final String LABEL_OF_VIEW = "'" + LABEL + "' || to_regclass('kestrel_view_checkpoints')::oid || ' ' || ? || ' '";
+
     private static final String COLUMNS_DIFFER = "42P16";
 
+    /** A transaction is spared for a second, because it, or its instance, may be newer than what the caller knows. */
+    private static final String OVERDUE = """
+            FROM pg_stat_activity WHERE datname = current_database() AND starts_with(application_name, %s)
+            AND xact_start < clock_timestamp() - interval '1 second'""".formatted(LABEL_OF_VIEW);
+
+    private record Session(int number, String instance) {}
+
     @Override
-    public void begin(Sql sql, String view, String instance) throws SQLException {
-        String settings = "SELECT set_config('application_name', ?, true), set_config('lock_timeout', '2s', true)";
-        sql.query(settings, row -> true, labelPrefix(view) + instance);
+    public int begin(Sql sql, String view, String instance) throws SQLException {
+        String settings = "SELECT pg_backend_pid(), set_config('application_name', " + LABEL_OF_VIEW
+                + " || ?, true), set_config('lock_timeout', '2s', true)";
+        return sql.query(settings, row -> row.getInt(1), hash(view), instance).get(0);
     }
 
-    /**
-     * An idle-in-transaction timeout would not do: a client that freezes while it sends a batch leaves its session active. A
-     * transaction is spared for a second, because its instance may have joined since the leases were read.
-     */
+    /** An idle-in-transaction timeout would not do: a client that freezes while it sends a batch leaves its session active. */
     @Override
     public int endTransactionsExcept(Sql sql, String view, Set<String> liveInstances) throws SQLException {
-        String prefix = labelPrefix(view);
-        String overdue = """
-                FROM pg_stat_activity WHERE datname = current_database() AND starts_with(application_name, ?)
-                AND xact_start < clock_timestamp() - interval '1 second'""";
-        List<String> labels = sql.query("SELECT DISTINCT application_name " + overdue, row -> row.getString(1), prefix);
+        return endOverdue(sql, view, session -> !liveInstances.contains(session.instance()));
+    }
+
+    @Override
+    public int endLostTransactions(Sql sql, String view, String instance, IntPredicate isInUse) throws SQLException {
+        return endOverdue(sql, view, session -> session.instance().equals(instance) && !isInUse.test(session.number()));
+    }
+
+    private static int endOverdue(Sql sql, String view, Predicate<Session> which) throws SQLException {
+        List<Session> overdue = sql.query(
+                "SELECT pid, split_part(application_name, ' ', 4) " + OVERDUE,
+                row -> new Session(row.getInt(1), row.getString(2)),
+                hash(view));
         int ended = 0;
-        for (String label : labels) {
-            if (liveInstances.contains(label.substring(prefix.length()))) continue;
-            ended += sql.query("SELECT pg_terminate_backend(pid) " + overdue, row -> true, label)
-                    .size();
+        for (Session session : overdue) {
+            if (!which.test(session)) continue;
+            String end = "SELECT pg_terminate_backend(pid) " + OVERDUE + " AND pid = ?";
+            ended += sql.query(end, row -> true, hash(view), session.number()).size();
         }
         return ended;
     }
@@ -90,8 +109,7 @@ final class PostgresDialect implements Dialect {
     }
 
     /** A label holds 63 bytes, so the view's name is hashed. */
-    private static String labelPrefix(String view) {
-        long hash = UUID.nameUUIDFromBytes(view.getBytes(UTF_8)).getMostSignificantBits();
-        return LABEL + "%016x ".formatted(hash);
+    private static String hash(String view) {
+        return "%016x".formatted(UUID.nameUUIDFromBytes(view.getBytes(UTF_8)).getMostSignificantBits());
     }
 }

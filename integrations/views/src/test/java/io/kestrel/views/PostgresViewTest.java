@@ -112,6 +112,35 @@ class PostgresViewTest {
         }
 
         @Test
+        void anInstanceEndsItsOwnSessionThatItHasLost() throws Exception {
+            View view = seats().onEvent(this::apply);
+            RunningView running = start(view);
+            awaitRows(running, append("A:1"), "A:1");
+            try (Connection lost = DriverManager.getConnection(database.pool().getJdbcUrl())) {
+                lost.setAutoCommit(false);
+                new PostgresDialect().begin(new Sql(lost), "seats", running.instance());
+                Checkpoints.of(view).lockAll(new Sql(lost));
+
+                awaitRows(running, append("A:2"), "A:12");
+            }
+        }
+
+        @Test
+        void aNamesakeInAnotherSchemaIsLeftAlone() throws Exception {
+            database.execute("CREATE SCHEMA other");
+            try (TestDatabase other = TestDatabase.at(database.pool().getJdbcUrl() + "&currentSchema=other");
+                    RunningView namesake = seats().onEvent((_, _) -> {}).start(cluster.client(), other.pool())) {
+                assertThat(namesake.await(append("A:1"), TestCluster.PATIENCE)).isTrue();
+                RunningView slow = start(seats().onEvent((event, sql) -> {
+                    sql.query("SELECT pg_sleep(2)", _ -> true);
+                    apply(event, sql);
+                }));
+
+                awaitRows(slow, cluster.client().lastSeen(), "A:1");
+            }
+        }
+
+        @Test
         void aTransactionThatASwallowedErrorHasDoomedDoesNotPassForCommitted() throws Exception {
             RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
                 apply(event, sql);

@@ -1,5 +1,7 @@
 package io.kestrel.views;
 
+import java.util.concurrent.CompletableFuture;
+import java.sql.Connection;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,7 +110,12 @@ abstract class ViewFailureBehaviour extends ViewFixture {
                         awaitRows(view, append("A:3"));
                     return method.invoke(database.pool(), arguments);
                 });
-        var retry = new ParkedRetry(view.view(), cluster.client(), new Database(busy, "seats", view.instance()));
+        // With no lease of its own, its transactions could be ended as those of a dead instance.
+        Leases lease = new Leases(seats().version(2).lease(PATIENCE).onEvent(this::apply), "retrying");
+        try (Connection connection = database.pool().getConnection()) {
+            lease.renew(new Sql(connection));
+        }
+        var retry = new ParkedRetry(view.view(), cluster.client(), new Database(busy, "seats", lease.instance()));
         borrowed.set(2);
 
         assertThat(retry.retryAll()).isEqualTo(3);
@@ -200,5 +207,38 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         assertThat(rows()).containsExactly("A:1");
         assertThat(database.select("SELECT history_id FROM kestrel_view_checkpoints"))
                 .containsExactly(cluster.client().history().orElseThrow().toString());
+    }
+
+    @Test
+    void aViewWhoseDatabaseHasGoneBackAppliesTheLostEventsThoughNoMoreCome() throws Exception {
+        RunningView view = start(seats().onEvent(this::apply));
+        Position first = append("A:1");
+        Position last = append("B:2");
+        awaitRows(view, last, "A:1", "B:2");
+
+        try (Connection connection = database.pool().getConnection()) {
+            connection.setAutoCommit(false);
+            new Sql(connection).update("UPDATE kestrel_view_checkpoints SET log_position = ?", first.value());
+            new Sql(connection).update("DELETE FROM seats_v1 WHERE seat = 'B'");
+            connection.commit();
+        }
+
+        awaitRows(view, last, "A:1", "B:2");
+    }
+
+    @Test
+    void aHandlerThatHangsShowsAsAProblem() throws Exception {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        RunningView view = start(seats().onEvent((event, sql) -> {
+            released.join();
+            apply(event, sql);
+        }));
+        Position last = append("A:1");
+        try {
+            eventually().untilAsserted(() -> assertThat(view.status().problem()).contains("handler"));
+        } finally {
+            released.complete(null);
+        }
+        awaitRows(view, last, "A:1");
     }
 }

@@ -1,0 +1,31 @@
+# Views stood still and said that they were live
+
+## How it showed
+
+In four ways. A connection broke in a transaction, PostgreSQL kept the session, and the view waited for its own row
+lock. PostgreSQL came back without its last commits, and the view did not apply those events again until another came.
+Two views of one name in two schemas ended each other's transactions. And a handler that hung showed only as lag.
+
+## Cause
+
+Only the transactions of instances with no lease were ended. A worker compared its position with the checkpoint only
+when it wrote. A transaction's label named the view, but not its schema. Nothing timed the handler.
+
+## Fix
+
+An instance knows the sessions that it is using, and ends any other that bears its label. It restarts a worker whose
+checkpoint is behind what that worker has committed. The label holds the number of the checkpoints' table. A transaction
+that has lasted longer than a lease shows as the status's problem.
+
+Nobody takes over from a handler that hangs: it cannot be told from a slow one, which would then never finish.
+
+## Test
+
+`PostgresViewTest.anInstanceEndsItsOwnSessionThatItHasLost` and `aNamesakeInAnotherSchemaIsLeftAlone`, and in
+`ViewFailureBehaviour`, `aViewWhoseDatabaseHasGoneBackAppliesTheLostEventsThoughNoMoreCome` and
+`aHandlerThatHangsShowsAsAProblem`. Each fails without the fix.
+
+## Cost
+
+One more query at each renewal of the lease. The label has changed, so while instances of both builds run, neither ends
+a frozen transaction of the other.
