@@ -6,6 +6,7 @@ import pickle
 import subprocess
 import sys
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +17,7 @@ import pytest
 from google.protobuf.descriptor_pb2 import FileDescriptorProto, FileDescriptorSet
 
 import kestrel_client as k
+from kestrel_client import _base
 from kestrel_client._proto import admin_pb2, store_pb2
 
 Node = tuple[str, threading.Semaphore]
@@ -106,6 +108,38 @@ def test_closing_leaves_an_append_unknown_and_ends_subscriptions(silent_node: No
     assert events.result() == []
     with pytest.raises(k.Refused):
         client.append(k.Event("SeatSold"))
+
+
+def test_many_subscriptions_are_spread_over_connections(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_base, "_STREAMS_PER_CHANNEL", 2)
+    status = admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4())).SerializeToString()
+
+    connections: Counter[str] = Counter()
+
+    def subscribe(request: object, context: grpc.ServicerContext) -> Iterator[bytes]:
+        connections[context.peer()] += 1
+        ended = threading.Event()
+        context.add_callback(ended.set)
+        yield store_pb2.Delivery(through=1).SerializeToString()
+        ended.wait(120)
+
+    answers = grpc.unary_unary_rpc_method_handler(lambda request, context: status)  # type: ignore[var-annotated]
+    handlers = [
+        grpc.method_handlers_generic_handler("kestrel.v1.Admin", {"Status": answers}),
+        grpc.method_handlers_generic_handler(
+            "kestrel.v1.Store", {"Subscribe": grpc.unary_stream_rpc_method_handler(subscribe)}
+        ),
+    ]
+    server = grpc.server(ThreadPoolExecutor(32), handlers)
+    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    try:
+        with k.Client(address) as client:
+            subscriptions = [client.deliveries() for _ in range(7)]
+            assert [next(each).through for each in subscriptions] == [1] * 7
+            assert len(connections) >= 4
+    finally:
+        server.stop(None)
 
 
 def test_closing_is_no_cancellation_in_asyncio(silent_node: Node) -> None:

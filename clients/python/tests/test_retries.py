@@ -156,6 +156,15 @@ def test_a_subscription_carries_on_with_a_new_token_but_not_without_one() -> Non
         next(deliveries)
 
 
+def test_an_idle_subscription_ends_once_a_fresh_read_finds_another_history(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_subscription, "_ASK_FOR_HEAD_SECONDS", -1)
+    restored = k.Invalid("OTHER_HISTORY", "history", "the cluster was restored")
+    deliveries = Scripted(pb.Delivery(through=7), pb.Delivery(through=7), restored, LOST).deliveries()
+    assert next(deliveries).through == 7
+    with pytest.raises(k.Invalid, match="restored"):
+        next(deliveries)
+
+
 def test_a_subscription_cannot_begin_beyond_the_head() -> None:
     with pytest.raises(k.Invalid) as raised:
         next(Scripted(LOST, pb.ReadResult(head=9), pb.Delivery(through=10)).deliveries(after=10))

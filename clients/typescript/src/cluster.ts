@@ -10,6 +10,8 @@ const URGENT_REFRESH_MILLIS = 50;
 const STATUS_TIMEOUT_MILLIS = 5_000;
 /** A node that has owed its status for this long is used only if there is no other. */
 const SILENT_MILLIS = 750;
+/** Longer than an election, during which a stray address of another cluster may be the only one that has a leader. */
+const SUPPLANTED_MILLIS = 3_000;
 
 const UNUSABLE = 0;
 const LAST_RESORT = 1;
@@ -50,6 +52,8 @@ export class Cluster {
 
   readonly #nodes = new Map<string, Node>();
   #closed = false;
+  /** Since when a ready node has had another history, while no node of this client's has had a leader. */
+  #supplanted?: { denial: InvalidError; since: number; confirmed: number };
 
   constructor(
     private readonly seeds: readonly string[],
@@ -84,6 +88,7 @@ export class Cluster {
   async choose(deadline: Deadline, wantsLeader: boolean, avoided?: Node): Promise<Node | undefined> {
     const began = performance.now();
     for (let waits = 0; !deadline.passed; waits++) {
+      this.throwIfSupplanted();
       const node = this.#best(wantsLeader, avoided);
       if (!node) this.#throwIfDenied(began);
       this.refresh(!node || (wantsLeader && node.rank() < LEADER));
@@ -92,6 +97,17 @@ export class Cluster {
       await deadline.backOff(waits);
     }
     return undefined;
+  }
+
+  /** After a restore, a node of the old history may go on answering, but it will never have a leader again. */
+  throwIfSupplanted(): void {
+    const found = this.#supplanted;
+    if (!found || found.confirmed - found.since < SUPPLANTED_MILLIS) return;
+    if (performance.now() - found.confirmed < 2 * REFRESH_MILLIS) {
+      this.refresh(true);
+      throw found.denial;
+    }
+    this.#supplanted = undefined;
   }
 
   /** Whether an attempt that waits on this node would be better off elsewhere. */
@@ -149,7 +165,19 @@ export class Cluster {
       node.problem = message;
     } finally {
       node.cancelAsking = undefined;
+      this.#noteIfSupplanted();
     }
+  }
+
+  #noteIfSupplanted(): void {
+    const nodes = [...this.#nodes.values()];
+    const denial = nodes.find((node) => node.denial?.code === "OTHER_HISTORY")?.denial;
+    const led = nodes.some(({ status }) => status?.ready && (status.leader || status.role === NodeStatus_Role.LEADER));
+    const now = performance.now();
+    // What was found before the client fell idle says nothing of the time between.
+    const earlier =
+      this.#supplanted && now - this.#supplanted.confirmed < 2 * REFRESH_MILLIS ? this.#supplanted : undefined;
+    this.#supplanted = denial && !led ? { denial, since: earlier?.since ?? now, confirmed: now } : undefined;
   }
 
   #learn(node: Node, status: NodeStatus): void {

@@ -21,12 +21,20 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.keepalive_timeout_ms": 10_000,
 };
 
-/** One attempt at a time, on the gRPC channel to one node. It keeps the process alive only while a call is open. */
+/** A node allows 4,096 calls on a connection. One more would wait for another to end, which a subscription never does. */
+const STREAMS_PER_CHANNEL = 1_000;
+
+/** One attempt at a time, on the gRPC channels to one node. It keeps the process alive only while a call is open. */
 export class Connection {
   readonly #client: grpc.Client;
+  /** The first is that of all other calls. */
+  readonly #channels: { client: grpc.Client; streams: number }[] = [];
 
-  constructor(address: string, credentials: grpc.ChannelCredentials) {
-    this.#client = new grpc.Client(address, credentials, CHANNEL_OPTIONS);
+  constructor(
+    private readonly address: string,
+    private readonly credentials: grpc.ChannelCredentials,
+  ) {
+    this.#client = this.#addChannel().client;
   }
 
   get connected(): boolean {
@@ -54,11 +62,20 @@ export class Connection {
     request: MessageInitShape<I>,
     headers: grpc.Metadata,
   ): grpc.ClientReadableStream<MessageShape<O>> {
-    return this.#client.makeServerStreamRequest(...describe(method), request, headers);
+    const channel = this.#channels.find(({ streams }) => streams < STREAMS_PER_CHANNEL) ?? this.#addChannel();
+    const stream = channel.client.makeServerStreamRequest(...describe(method), request, headers);
+    channel.streams++;
+    return stream.once("status", () => channel.streams--);
   }
 
   close(): void {
-    this.#client.close();
+    for (const { client } of this.#channels) client.close();
+  }
+
+  #addChannel() {
+    const channel = { client: new grpc.Client(this.address, this.credentials, CHANNEL_OPTIONS), streams: 0 };
+    this.#channels.push(channel);
+    return channel;
   }
 }
 

@@ -2,6 +2,7 @@ import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/prot
 import type { Cluster, Node } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
+import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { beyond, remainder } from "./read.js";
 
@@ -60,6 +61,7 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
           deadline = source.deadline();
         }
       } catch (error) {
+        if (error instanceof InvalidError) throw error;
         const { message, invalid, refused } = explain(error);
         if (invalid) throw invalid;
         reason = message;
@@ -97,6 +99,7 @@ export async function* subscribe(
     // A node that is cut off from the others goes on reporting the same position, as an idle cluster does.
     keepsUp({ through }, node) {
       cluster.refresh(false);
+      if (through <= after) cluster.throwIfSupplanted();
       reportsBehind = through <= after && cluster.isAhead(after, node) ? reportsBehind + 1 : 0;
       return reportsBehind <= MOST_REPORTS_BEHIND;
     },

@@ -1,7 +1,7 @@
 import { InvalidError, Kestrel, UnavailableError, type StoredEvent } from "@kestrel/client";
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { BREAK, HANG, scripted, stored } from "./scripted-node.js";
+import { BREAK, HANG, HISTORY, scripted, stored } from "./scripted-node.js";
 
 async function positions(events: AsyncIterable<StoredEvent> | StoredEvent[], most = Infinity): Promise<number[]> {
   const seen: number[] = [];
@@ -70,4 +70,22 @@ test("a subscription beyond the head, or to a dead address, is not silent", asyn
   const nowhere = new Kestrel("127.0.0.1:1", { timeout: 1_000 });
   t.after(() => nowhere.close());
   await assert.rejects(positions(nowhere.subscribe([])), { name: "UnavailableError", message: /127\.0\.0\.1:1/ });
+});
+
+test("a restore is noticed beside a replica of the old history", { timeout: 60_000 }, async (t) => {
+  const voter = await scripted(t, {});
+  const replica = await scripted(t, {});
+  voter.status.history = "0194a3c0-0000-7000-8000-000000000002";
+  Object.assign(replica.status, { ready: false, role: 0 });
+  const kestrel = new Kestrel([voter.address, replica.address], { history: HISTORY, timeout: 30_000 });
+  t.after(() => kestrel.close());
+  await assert.rejects(kestrel.read([]), { code: "OTHER_HISTORY" });
+});
+
+test("more subscriptions than a connection carries are all served", { timeout: 60_000 }, async (t) => {
+  const script = { read: [{ head: 1n }], subscribe: [[{ through: 1n }, HANG]] };
+  const { kestrel } = await scripted(t, script, {}, { "grpc.max_concurrent_streams": 1_010 });
+  for (let opened = 0; opened < 1_100; opened += 50) {
+    await Promise.all(Array.from({ length: 50 }, () => kestrel.subscribeInBatches([]).next()));
+  }
 });

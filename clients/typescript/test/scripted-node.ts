@@ -19,9 +19,15 @@ type Script = Partial<Record<keyof typeof Store.method, Step[]>>;
  * A node that gives its answers in a set order, and repeats the last. It is for orders that a real cluster cannot be
  * made to produce at will; the shared scenarios test the client against a real one.
  */
-export async function scripted(test: TestContext, script: Script, options: KestrelOptions = {}) {
+export async function scripted(
+  test: TestContext,
+  script: Script,
+  options: KestrelOptions = {},
+  serverOptions: grpc.ServerOptions = {},
+) {
+  const status: Record<string, unknown> = { ready: true, role: NodeStatus_Role.LEADER, history: HISTORY };
   const requests: { method: string; request: any; headers: grpc.Metadata }[] = [];
-  const server = new grpc.Server();
+  const server = new grpc.Server(serverOptions);
   const serve = (method: DescMethod, answer: (request: unknown, headers: grpc.Metadata) => Step) =>
     server.register(
       `/${method.parent.typeName}/${method.name}`,
@@ -42,7 +48,7 @@ export async function scripted(test: TestContext, script: Script, options: Kestr
       method.methodKind === "unary" ? "unary" : "serverStream",
     );
 
-  serve(Admin.method.status, () => ({ ready: true, role: NodeStatus_Role.LEADER, history: HISTORY }));
+  serve(Admin.method.status, () => status);
   for (const [method, steps] of Object.entries(script)) {
     serve(Store.method[method as keyof Script], (request, headers) => {
       requests.push({ method, request, headers });
@@ -54,7 +60,8 @@ export async function scripted(test: TestContext, script: Script, options: Kestr
       error ? reject(error) : resolve(bound),
     ),
   );
-  const kestrel = new Kestrel(`127.0.0.1:${port}`, { timeout: 60_000, ...options });
+  const address = `127.0.0.1:${port}`;
+  const kestrel = new Kestrel(address, { timeout: 60_000, ...options });
   test.after(() => {
     kestrel.close();
     server.forceShutdown();
@@ -64,7 +71,7 @@ export async function scripted(test: TestContext, script: Script, options: Kestr
   async function received(count: number): Promise<void> {
     while (requests.length < count) await new Promise((resolve) => setTimeout(resolve, 5));
   }
-  return { kestrel, requests, received };
+  return { kestrel, requests, received, address, status };
 }
 
 export function answer(kind: string, value: object = {}) {

@@ -2,18 +2,23 @@
 
 import os
 import threading
+from collections import Counter
 from collections.abc import Callable
+from itertools import count
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 from uuid import UUID
 
 import grpc
 
 from . import _wire
 from ._cluster import Cluster
-from ._steps import Budget, Setback
+from ._steps import SUBSCRIBE, Budget, Setback, Subscribe
 
 ChannelT = TypeVar("ChannelT")
+
+# A node allows 4,096 calls on a connection. One more would wait for another to end, which a subscription never does.
+_STREAMS_PER_CHANNEL = 1000
 
 CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", _wire.MAX_MESSAGE_BYTES),
@@ -58,8 +63,9 @@ class BaseClient(Generic[ChannelT]):
         if isinstance(tls, str | os.PathLike):
             tls = grpc.ssl_channel_credentials(Path(tls).read_bytes())
         self._credentials = tls
-        self._channels: dict[str, ChannelT] = {}
-        self._channels_lock = threading.Lock()
+        self._channels: dict[tuple[str, int], ChannelT] = {}
+        self._streams: Counter[tuple[str, int]] = Counter()
+        self._channels_lock = threading.RLock()
 
     @property
     def history(self) -> UUID | None:
@@ -74,13 +80,27 @@ class BaseClient(Generic[ChannelT]):
     def _budget(self, timeout: float | None) -> Budget:
         return Budget(self._timeout if timeout is None else timeout)
 
-    def _channel(self, address: str) -> ChannelT:
+    def _channel(self, address: str, number: int = 0) -> ChannelT:
         with self._channels_lock:
             if self._cluster.closed:
                 raise Setback("the client is closed", refused=True)
-            if address not in self._channels:
-                self._channels[address] = self._dial(address)
-            return self._channels[address]
+            if (address, number) not in self._channels:
+                self._channels[address, number] = self._dial(address)
+            return self._channels[address, number]
+
+    def _open_stream(self, step: Subscribe) -> tuple[Any, Callable[[], None]]:
+        """Subscribes on the first channel that has room. Returns the call, and what gives its place back."""
+        with self._channels_lock:
+            place = next((step.address, n) for n in count() if self._streams[step.address, n] < _STREAMS_PER_CHANNEL)
+            channel: Any = self._channel(*place)
+            call = channel.unary_stream(SUBSCRIBE)(step.request.SerializeToString(), metadata=step.metadata)
+            self._streams[place] += 1
+
+        def release() -> None:
+            with self._channels_lock:
+                self._streams[place] -= 1
+
+        return call, release
 
     def _channels_to_close(self) -> list[ChannelT]:
         with self._channels_lock:

@@ -3,7 +3,7 @@
 import queue
 import threading
 import time
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from contextlib import closing
 from typing import Any, Self
 
@@ -13,7 +13,7 @@ from . import _calls, _decide, _wire
 from ._base import CHANNEL_OPTIONS, BaseClient
 from ._facts import Fact, Limits, Logic
 from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, StoredEvent
-from ._steps import SUBSCRIBE, Call, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._steps import Call, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
 _EVERYTHING = Query()
@@ -134,9 +134,8 @@ class Client(BaseClient[grpc.Channel]):
                 case Call(address, method, request, metadata, timeout):
                     call: Any = self._channel(address).unary_unary(method)
                     return call(request.SerializeToString(), metadata=metadata, timeout=timeout)
-                case Subscribe(address, request, metadata):
-                    call = self._channel(address).unary_stream(SUBSCRIBE)
-                    return _Stream(call(request.SerializeToString(), metadata=metadata))
+                case Subscribe():
+                    return _Stream(*self._open_stream(step))
                 case Receive(stream, timeout):
                     return stream.receive(timeout)
                 case Sleep(seconds):
@@ -158,8 +157,9 @@ class Client(BaseClient[grpc.Channel]):
 class _Stream:
     """gRPC cannot wait for one message with a timeout, so a thread does the waiting. It reads only when it is asked."""
 
-    def __init__(self, call: Any) -> None:
+    def __init__(self, call: Any, release: Callable[[], None]) -> None:
         self._call = call
+        self._release = release
         self._wanted: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._arrived: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
         threading.Thread(target=self._read, name="kestrel-subscription", daemon=True).start()
@@ -176,6 +176,7 @@ class _Stream:
 
     def cancel(self) -> None:
         self._call.cancel()
+        self._release()
         self._wanted.put(False)
 
     def _read(self) -> None:

@@ -3,7 +3,6 @@
 import logging
 import math
 import time
-from contextlib import suppress
 from typing import Any
 
 from . import _calls, _wire
@@ -112,8 +111,14 @@ class Subscription:
             if waited > self._patience / 2:
                 raise Setback(f"{self._address} has fallen behind")
         elif waited > _ASK_FOR_HEAD_SECONDS:
-            with suppress(Refused, Invalid):
+            try:
                 yield from _calls.select(self._cluster, [], None, Budget(_PATIENCE_SECONDS))
+            except Refused:
+                pass
+            except Invalid as invalid:
+                # The cluster has been restored out of this node's reach, so the node will never have more.
+                if invalid.kind == "OTHER_HISTORY":
+                    raise
             self._waiting_since = time.monotonic()
             self._is_behind = self._cluster.last_seen > self._through
             if not self._is_behind:

@@ -3,6 +3,9 @@ package io.kestrel.client;
 import io.kestrel.client.decision.Decider;
 import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Task;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Causes;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.protocol.Wire;
@@ -29,6 +32,9 @@ final class ClusterRoute extends Route {
     private static final int REPLICA_PATIENCE_MILLIS = 5;
     private static final int MOST_SLACK_MILLIS = 1_000;
 
+    /** One may come from a stray address, which the next search avoids. */
+    private static final int OTHER_HISTORIES_TO_BELIEVE = 3;
+
     private final Members members;
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
@@ -43,6 +49,11 @@ final class ClusterRoute extends Route {
     private long findHeadAtTick;
     private Position headFound = Position.END;
     private long headSoughtAtTick;
+
+    // How often the search for the head has met another history since it last succeeded, and the latest such answer.
+    private int otherHistories;
+    private @Nullable InvalidRequestException otherHistory;
+    private long otherHistorySoughtAtTick;
 
     // What had been seen one and two reviews ago. A healthy read replica lags by less than that.
     private long seenLately;
@@ -260,10 +271,24 @@ final class ClusterRoute extends Route {
         findHeadAtTick = loop.ticks() + Loop.ticksIn(FIND_HEAD_MILLIS);
         long soughtAtTick = loop.ticks();
         read(Read.of(), false, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS))
-                .thenAccept(fresh -> {
-                    headFound = fresh.head();
-                    headSoughtAtTick = soughtAtTick;
+                .whenComplete((fresh, failure) -> {
+                    if (failure == null) {
+                        headFound = fresh.head();
+                        headSoughtAtTick = soughtAtTick;
+                        otherHistories = 0;
+                    } else if (Causes.unwrap(failure) instanceof InvalidRequestException invalid
+                            && invalid.answer().kind() == Invalid.Kind.OTHER_HISTORY) {
+                        otherHistories++;
+                        otherHistory = invalid;
+                        otherHistorySoughtAtTick = soughtAtTick;
+                    }
                 });
+    }
+
+    @Override
+    @Nullable
+    InvalidRequestException otherHistoryFoundSince(long tick) {
+        return otherHistories >= OTHER_HISTORIES_TO_BELIEVE && otherHistorySoughtAtTick > tick ? otherHistory : null;
     }
 
     @Override

@@ -10,12 +10,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,11 +90,28 @@ final class Feed<T> {
         route.loop.later(this::begin);
     }
 
-    /** Empty once a finite stream is over. */
-    CompletableFuture<Optional<T>> take() {
+    /**
+     * Blocks for what comes next, which is null once a finite stream is over. The JDK's timer keeps the time, so this ends
+     * even if the loop is held up.
+     *
+     * @param timeout null to wait for as long as the stream lasts. If it passes, nothing has been taken.
+     */
+    @Nullable
+    T await(@Nullable Duration timeout) {
         CompletableFuture<T> taker = new CompletableFuture<>();
-        take(taker);
-        return taker.thenApply(Optional::ofNullable);
+        try {
+            return Loop.await(() -> {
+                take(taker);
+                return timeout == null
+                        ? taker
+                        : taker.orTimeout(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+            });
+        } catch (CompletionException e) {
+            if (timeout == null || !(e.getCause() instanceof TimeoutException)) throw e;
+            String why = problem;
+            throw Failures.unavailable(
+                    "nothing was delivered within " + timeout.toMillis() + " ms" + (why == null ? "" : ": " + why));
+        }
     }
 
     /**

@@ -204,9 +204,10 @@ final class Members {
     }
 
     private void adopt(NodeStatus status) {
-        if (route.isClosed()
-                || status.history() == null
-                || !route.acceptHistory(status.history().toString())) return;
+        if (route.isClosed() || status.history() == null) return;
+        // A node that is not ready pins nothing, but the voters that it names are worth a try.
+        boolean counts = status.ready() || route.history() != null;
+        if (counts && !route.acceptHistory(status.history().toString())) return;
         Set<String> listed = new HashSet<>();
         List<Member> voters = status.members().stream().filter(Member::voter).toList();
         for (Member member : voters) {

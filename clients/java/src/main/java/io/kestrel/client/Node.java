@@ -44,7 +44,7 @@ final class Node {
     }
 
     Stream call(MethodDescriptor<?, ?> method, @Nullable Duration timeout, Stream.Listener listener) {
-        if (connection != null && !connection.takesCalls()) retireConnection();
+        if (connection != null && (!connection.takesCalls() || connection.isFull())) retireConnection();
         if (connection == null)
             connection = new Dialer(route.loop.eventLoop, route.loop.socketType, route.credentials.tls, address).dial();
         return connection.call(method.getFullMethodName(), route.credentials.token, timeout, listener);

@@ -114,6 +114,12 @@ abstract class Route {
         return Position.END;
     }
 
+    /** Set if {@link #findHead} keeps finding a cluster of another history, and last began to look after this tick. */
+    @Nullable
+    InvalidRequestException otherHistoryFoundSince(long tick) {
+        return null;
+    }
+
     /** One line for all of a client's subscriptions, which may be thousands. */
     final void warnOfStuckSubscription(String why) {
         if (loop.ticks() < warnAtTick) return;

@@ -18,15 +18,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A read of any length, as of one head, fetched as it is consumed. It can be iterated once, and blocks. */
+/** A read of any length, as of one head, fetched as it is consumed. It can be iterated once, and blocks. The client's timeout bounds the wait for each page. */
 public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
     private static final int IDLE_TIMEOUT_TICKS = Loop.ticksIn(3_000);
     private static final int SINGLE_NODE_IDLE_TIMEOUT_TICKS = Loop.ticksIn(60_000);
 
     private final Feed<Matches> feed;
+    private final @Nullable Duration pageTimeout;
     private final Position head;
     private Matches page;
     private int index;
@@ -40,7 +40,13 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         Source source = new Source(route, selection, route.notGoingBack(consistency));
         feed = new Feed<>(
                 route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);
-        page = Loop.await(feed::take).orElseThrow();
+        pageTimeout = route.triesAgain() ? timeout : null;
+        try {
+            page = Objects.requireNonNull(feed.await(pageTimeout));
+        } catch (RuntimeException e) {
+            feed.close();
+            throw e;
+        }
         head = Objects.requireNonNull(source.head);
     }
 
@@ -59,9 +65,9 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
             @Override
             public boolean hasNext() {
                 while (index == page.events().size()) {
-                    Optional<Matches> next = Loop.await(feed::take);
-                    if (next.isEmpty()) return false;
-                    page = next.get();
+                    Matches next = feed.await(pageTimeout);
+                    if (next == null) return false;
+                    page = next;
                     index = 0;
                 }
                 return true;

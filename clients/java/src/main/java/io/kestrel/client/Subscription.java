@@ -18,14 +18,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,13 +69,7 @@ public final class Subscription implements AutoCloseable {
      * @throws UnavailableException with the reason, if nothing came. The subscription carries on, and has lost nothing.
      */
     public Delivery next(Duration timeout) {
-        try {
-            return Loop.await(() -> nextAsync().orTimeout(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
-        } catch (CompletionException e) {
-            if (!(e.getCause() instanceof TimeoutException)) throw e;
-            throw Failures.unavailable("nothing was delivered within " + timeout.toMillis() + " ms"
-                    + problem().map(why -> ": " + why).orElse(""));
-        }
+        return Objects.requireNonNull(feed.await(timeout));
     }
 
     /** If the future is cancelled or times out, the next call gets its delivery. */
@@ -187,6 +179,9 @@ public final class Subscription implements AutoCloseable {
         /** A node cannot tell a position that does not exist from one that it has yet to reach. A fresh read can. */
         @Override
         public @Nullable RuntimeException checkPosition() {
+            // Nor can a read replica tell a quiet log from a cluster that has been restored out of its reach.
+            RuntimeException restored = route.otherHistoryFoundSince(firstOpenedAtTick);
+            if (restored != null && !advanced) return restored;
             if (through.value() <= route.lastSeen()) return null;
             route.findHead();
             Position head = route.headFoundSince(firstOpenedAtTick);

@@ -37,6 +37,9 @@ final class FakeCluster implements AutoCloseable {
     volatile @Nullable Query endless;
 
     final AtomicInteger endlessReadsBegun = new AtomicInteger();
+    /** On one connection, for the nodes that are made after this is set. */
+    volatile int mostStreams = Integer.MAX_VALUE;
+
     volatile int leader;
     volatile long term = 1;
     /** Stands between a request to append and the log. A null answer is never sent. */

@@ -26,6 +26,8 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +46,11 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
 
     volatile boolean voter = true;
     volatile int readMillis;
+
+    /** It was left behind by a restore, and still has this history. */
+    volatile @Nullable UUID oldHistory;
+    /** If not, it refuses every request. */
+    volatile boolean ready = true;
 
     /** It hands over, and says to whom. */
     volatile @Nullable FakeNode heir;
@@ -68,6 +75,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         try {
             server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .maxInboundMessageSize(CallErrors.MAX_MESSAGE_BYTES)
+                    .maxConcurrentCallsPerConnection(cluster.mostStreams)
                     .addService(this)
                     .addService(new StatusService())
                     .build()
@@ -95,6 +103,10 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         termKnown = cluster.term;
     }
 
+    private String history() {
+        return Objects.requireNonNullElse(oldHistory, cluster.history).toString();
+    }
+
     private long head() {
         return Math.min(headAtMost, cluster.log.head());
     }
@@ -110,7 +122,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                 if (frozen) return;
                 listen();
                 if (!message.getHistory().isEmpty()) pin = message.getHistory();
-                var replies = Wire.Replies.newBuilder().setHistory(cluster.history.toString());
+                var replies = Wire.Replies.newBuilder().setHistory(history());
                 FakeNode named = heir;
                 if (named != null) replies.getLeaderBuilder().setGrpcAddress(named.address);
                 else if (leaderKnown != number && !cutOff && !standing)
@@ -118,14 +130,15 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                 if (message.getRequestsCount() == 0) {
                     pings.incrementAndGet();
                     replies.getPongBuilder()
-                            .setReady(true)
+                            .setReady(ready)
                             .setIsLeader(leaderKnown == number)
                             .setTerm(termKnown);
                 }
                 for (Wire.Request request : message.getRequestsList()) {
                     cluster.requests.add(request);
                     var reply = Wire.Reply.newBuilder().setId(request.getId());
-                    if (!pin.isEmpty() && !pin.equals(replies.getHistory()))
+                    if (!ready) reply.getRefusedBuilder().setReason("not ready");
+                    else if (!pin.isEmpty() && !pin.equals(replies.getHistory()))
                         reply.getInvalidBuilder().setKind(Wire.Invalid.Kind.OTHER_HISTORY);
                     else answer(request, reply);
                     if (reply.getAnswerCase() != Wire.Reply.AnswerCase.ANSWER_NOT_SET) replies.addReplies(reply);
@@ -250,8 +263,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
             if (frozen) return;
             var status = AdminWire.NodeStatus.newBuilder()
                     .setNode("n" + number)
-                    .setReady(true)
-                    .setHistory(cluster.history.toString());
+                    .setReady(ready)
+                    .setHistory(history());
             for (FakeNode node : cluster.nodes)
                 status.addMembersBuilder()
                         .setId("n" + node.number)

@@ -18,9 +18,11 @@ import java.io.PrintStream;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -161,5 +163,22 @@ class SubscriptionTest {
                 .failsWithin(PATIENCE)
                 .withThrowableThat()
                 .withMessageContaining("the mail was not sent");
+    }
+
+    @Test
+    void moreThanOneConnectionCanCarryAreAllServedAndSoAreOtherCalls() {
+        cluster.mostStreams = 8;
+        cluster.nodes.set(0, new FakeNode(cluster, 0));
+        node.kill();
+        KestrelClient busy = cluster.connectAndSettle();
+
+        List<CompletableFuture<Delivery>> first = Stream.generate(
+                        () -> busy.subscribe(Query.ALL, Position.START).nextAsync())
+                .limit(20)
+                .toList();
+
+        assertThat(CompletableFuture.allOf(first.toArray(CompletableFuture[]::new)))
+                .succeedsWithin(PATIENCE);
+        assertThat(busy.status().ready()).isTrue();
     }
 }

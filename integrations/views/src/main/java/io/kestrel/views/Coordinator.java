@@ -1,9 +1,9 @@
 package io.kestrel.views;
 
-import io.kestrel.model.Position;
-import java.util.HashMap;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Position;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.kestrel.views;
 
-import java.util.function.IntPredicate;
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** The little that standard SQL cannot do. Exactly-once updates need none of it. */
 interface Dialect {

@@ -50,9 +50,11 @@ final class H2File {
         List<Versions.Row> left = Versions.listedIn(sql, IN_DOUBT, view.name());
         if (left.isEmpty()) return;
         if (!view.mayBeRebuilt()) {
-            throw new ViewException("The views in this H2 file were not all closed, and H2 can recover a part of a transaction, so "
-                    + view + " may be wrong. Undo whatever its handler has written to tables that the view does not declare,"
-                    + " and start it with rebuildAfterACrash().");
+            throw new ViewException(
+                    "The views in this H2 file were not all closed, and H2 can recover a part of a transaction, so "
+                            + view
+                            + " may be wrong. Undo whatever its handler has written to tables that the view does not declare,"
+                            + " and start it with rebuildAfterACrash().");
         }
         LOG.warn("{} was not closed, so it is rebuilt from the log", view);
         Versions.dropWithSqlViews(sql, left);
@@ -91,7 +93,8 @@ final class H2File {
         if (path.isEmpty()) return Optional.empty();
 
         // Another process could crash, and open the file again, without this one's noticing.
-        String server = "SELECT SERVER FROM INFORMATION_SCHEMA.SESSIONS WHERE SESSION_ID = SESSION_ID() AND SERVER IS NOT NULL";
+        String server =
+                "SELECT SERVER FROM INFORMATION_SCHEMA.SESSIONS WHERE SESSION_ID = SESSION_ID() AND SERVER IS NOT NULL";
         if (!sql.query(server, row -> true).isEmpty()) {
             throw new ViewException("A crash of an H2 server can leave a part of a transaction in its file, so " + view
                     + " would not be exactly once. Use PostgreSQL, or open the file in this process.");
@@ -102,8 +105,9 @@ final class H2File {
     /** It can be repeated if it was cut short. The mark is gone from the disk before any view writes. */
     private static boolean takeOver(Sql sql) throws SQLException {
         boolean wasClosed = wasClosed(sql);
-        sql.execute("CREATE TABLE IF NOT EXISTS " + IN_DOUBT + " (view_name VARCHAR, view_version INTEGER, stage VARCHAR,"
-                + " fingerprint VARCHAR, table_names VARCHAR)");
+        sql.execute(
+                "CREATE TABLE IF NOT EXISTS " + IN_DOUBT + " (view_name VARCHAR, view_version INTEGER, stage VARCHAR,"
+                        + " fingerprint VARCHAR, table_names VARCHAR)");
         sql.execute("DROP TABLE IF EXISTS " + CLOSED);
         if (!wasClosed && exists(sql, "kestrel_view_versions")) {
             sql.execute("INSERT INTO " + IN_DOUBT + " SELECT * FROM kestrel_view_versions");

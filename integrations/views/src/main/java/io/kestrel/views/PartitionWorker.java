@@ -84,7 +84,9 @@ final class PartitionWorker {
     @Nullable
     String trouble() {
         Long since = applyingSinceNanos;
-        if (trouble != null || since == null || System.nanoTime() - since < view.lease().toNanos()) return trouble;
+        if (trouble != null
+                || since == null
+                || System.nanoTime() - since < view.lease().toNanos()) return trouble;
         return "Partition " + partition + " has spent longer than a lease on the events after position " + position
                 + ". Its handler, or the database, may hang.";
     }

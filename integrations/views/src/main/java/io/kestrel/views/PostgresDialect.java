@@ -1,7 +1,5 @@
 package io.kestrel.views;
 
-import java.util.function.Predicate;
-import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
@@ -9,6 +7,8 @@ import java.sql.Savepoint;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** PostgreSQL. Every setting here lasts for one transaction, so a pooled connection goes back as it came. */
 final class PostgresDialect implements Dialect {
@@ -18,7 +18,8 @@ final class PostgresDialect implements Dialect {
     private static final String LABEL = "kestrel-view ";
 
     /** Of the view whose hash is its argument. The table's number tells it from a namesake in another schema. */
-    private static final String LABEL_OF_VIEW = "'" + LABEL + "' || to_regclass('kestrel_view_checkpoints')::oid || ' ' || ? || ' '";
+    private static final String LABEL_OF_VIEW =
+            "'" + LABEL + "' || to_regclass('kestrel_view_checkpoints')::oid || ' ' || ? || ' '";
 
     private static final String COLUMNS_DIFFER = "42P16";
 

@@ -33,7 +33,9 @@ class H2FileTest extends ViewFixture {
         crash();
         start(other).close();
 
-        assertThatThrownBy(() -> start(plain)).isInstanceOf(ViewException.class).hasMessageContaining("rebuildAfterACrash");
+        assertThatThrownBy(() -> start(plain))
+                .isInstanceOf(ViewException.class)
+                .hasMessageContaining("rebuildAfterACrash");
         assertThat(rows()).containsExactly("A:1");
         awaitRows(start(counting()), last, "A:1");
     }

@@ -1,7 +1,5 @@
 package io.kestrel.views;
 
-import java.util.concurrent.CompletableFuture;
-import java.sql.Connection;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,9 +11,11 @@ import io.kestrel.model.Position;
 import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;

@@ -196,6 +196,17 @@ class ExchangeTest extends GatewayTest {
     }
 
     @Test
+    void aNodeThatIsNotReadyDoesNotSpeakForTheClustersHistory() {
+        store.ready = false;
+        stream.sendBytes(Wire.Requests.newBuilder()
+                .setHistory(UUID.randomUUID().toString())
+                .addRequests(read(1, COUNT))
+                .build()
+                .toByteArray());
+        assertThat(stream.replies(1)).allMatch(Wire.Reply::hasRefused);
+    }
+
+    @Test
     void aPinOnAnotherHistoryHoldsForTheRestOfTheStream() {
         stream.sendBytes(Wire.Requests.newBuilder()
                 .setHistory(UUID.randomUUID().toString())

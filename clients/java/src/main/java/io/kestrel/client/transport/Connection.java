@@ -52,6 +52,11 @@ public final class Connection {
         return !retired && calls < MOST_CALLS_EVER;
     }
 
+    /** A further call would wait for another to end, which a subscription never does. */
+    public boolean isFull() {
+        return greeted && open.size() + waiting.size() >= Math.max(1, mostOpen);
+    }
+
     /**
      * @param method the service's full name, a slash, and the method's
      * @param timeout only passed on; the caller cancels the call when it runs out

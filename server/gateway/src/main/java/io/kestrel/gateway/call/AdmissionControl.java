@@ -176,6 +176,10 @@ public final class AdmissionControl {
         UUID history = store.history();
         if (history == null) throw new UnavailableException("this node has not joined a cluster yet", RETRY_AFTER);
         if (history.equals(pinned)) return;
+        // It may be the one that a restore has left behind, and Invalid would keep the caller from asking the cluster.
+        if (!store.ping().ready())
+            throw new UnavailableException(
+                    "this node is not ready, and its history is " + history + ", not " + pinned, RETRY_AFTER);
         throw new InvalidRequestException(new AppendResult.Invalid(
                 AppendResult.Invalid.Kind.OTHER_HISTORY,
                 "history",
