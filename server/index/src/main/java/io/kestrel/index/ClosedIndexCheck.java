@@ -51,6 +51,11 @@ public final class ClosedIndexCheck {
         contents = null;
     }
 
+    /** If so, the log has lost its end, since the index's files hold only what the log had synced. */
+    public boolean isAheadOf(ChainHead logEnd) {
+        return contents != null && logEnd.isBefore(contents.head());
+    }
+
     public List<String> problems() {
         return List.copyOf(problems);
     }

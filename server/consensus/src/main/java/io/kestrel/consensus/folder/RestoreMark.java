@@ -36,7 +36,7 @@ public final class RestoreMark {
     }
 
     public void finish(SegmentLog log) {
-        file.write(endOf(log));
+        file.write(encode(log.head(), log.lastIndex()));
     }
 
     /** For a folder whose log is a copy of that one's. */
@@ -59,16 +59,17 @@ public final class RestoreMark {
         return !gone;
     }
 
-    private static byte[] endOf(SegmentLog log) {
-        return log.head()
-                .writeTo(ByteBuffer.allocate(ChainHead.BYTES + Long.BYTES))
-                .putLong(log.lastIndex())
-                .array();
+    private static byte[] encode(ChainHead head, long lastIndex) {
+        return head.writeTo(ByteBuffer.allocate(ChainHead.BYTES + Long.BYTES)).putLong(lastIndex).array();
     }
 
     public boolean matches(SegmentLog log) {
+        return matches(log.head(), log.lastIndex());
+    }
+
+    boolean matches(ChainHead head, long lastIndex) {
         try {
-            return Arrays.equals(file.read().orElse(null), endOf(log));
+            return Arrays.equals(file.read().orElse(null), encode(head, lastIndex));
         } catch (DamagedFileException _) {
             return false;
         }

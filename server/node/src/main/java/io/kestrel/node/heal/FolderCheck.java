@@ -1,5 +1,6 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.consensus.folder.MissingParts;
 import io.kestrel.index.ClosedIndexCheck;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
@@ -21,7 +22,7 @@ import java.util.function.LongConsumer;
  */
 public record FolderCheck(int segments, Fingerprint last, List<String> problems, List<String> notes) {
     private static final List<String> CHECKED_FILES =
-            List.of("identity", "vote", "vote-copy", "checkpoint-a", "checkpoint-b", "replica");
+            List.of("identity", "vote", "vote-copy", "checkpoint-a", "checkpoint-b", "replica", "lineage", "format", "restored");
 
     /** @throws StartupException if it is no data folder, or is in use */
     public static FolderCheck of(Path folder, LongConsumer onBytesRead) throws IOException {
@@ -41,7 +42,10 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
             if (Files.exists(file) && !CheckedFile.isIntact(Files.readAllBytes(file)))
                 problems.add(file + ": its checksum does not match");
         }
+        if (!Files.exists(folder.resolve("replica"))) problems.addAll(MissingParts.of(folder, log.last()));
         problems.addAll(index.problems());
+        if (index.isAheadOf(log.last().chain()))
+            problems.add(folder.resolve("index") + " holds events beyond the end of the log");
         return new FolderCheck(log.segments(), log.last(), List.copyOf(problems), log.notes());
     }
 
