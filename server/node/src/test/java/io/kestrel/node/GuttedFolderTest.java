@@ -30,7 +30,10 @@ class GuttedFolderTest {
             voters.sell(20);
             await(() -> voters.node("n1").state().indexer().index() instanceof EventIndex index
                     && index.flushedThrough() == 20);
-            await(() -> DataFolder.inspect(root.resolve("n1"), "test", "n1").lastCheckpoint().index() > 0);
+            await(() -> DataFolder.inspect(root.resolve("n1"), "test", "n1")
+                            .lastCheckpoint()
+                            .index()
+                    > 0);
         }
     }
 
@@ -41,12 +44,18 @@ class GuttedFolderTest {
 
     @Test
     void withoutItsIdentity() throws IOException {
-        assertThat(problemsWithout("identity"::equals)).singleElement().asString().contains("identity is missing");
+        assertThat(problemsWithout("identity"::equals))
+                .singleElement()
+                .asString()
+                .contains("identity is missing");
     }
 
     @Test
     void withoutBothVotes() throws IOException {
-        assertThat(problemsWithout(name -> name.startsWith("vote"))).singleElement().asString().contains("vote is missing");
+        assertThat(problemsWithout(name -> name.startsWith("vote")))
+                .singleElement()
+                .asString()
+                .contains("vote is missing");
     }
 
     @Test
@@ -63,7 +72,9 @@ class GuttedFolderTest {
     @Test
     void withoutTheLogThatItsIndexWasMadeFrom() throws IOException {
         assertThat(problemsWithout(name -> name.startsWith("log/") || name.startsWith("checkpoint")))
-                .singleElement().asString().contains("beyond the end of the log");
+                .singleElement()
+                .asString()
+                .contains("beyond the end of the log");
     }
 
     private List<String> problemsWithout(Predicate<String> isMissing) throws IOException {

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** What a stopped voter's folder lacks, though its other files show that it once had it. Only reads. */
 public final class MissingParts {
@@ -24,10 +23,12 @@ public final class MissingParts {
                 missing.add(folder + ": its restore or import did not finish, or its log has lost its end since");
             return missing;
         }
-        if (!Files.exists(folder.resolve("identity")) && (last.index() > 0 || hasVoted || anyExists(folder, CHECKPOINTS)))
+        if (!Files.exists(folder.resolve("identity"))
+                && (last.index() > 0 || hasVoted || anyExists(folder, CHECKPOINTS)))
             missing.add(folder.resolve("identity") + " is missing");
         // Entries come only from a leader, whose term is stored first.
-        if (!hasVoted && last.index() > 0 && !mark.exists()) missing.add(folder.resolve("vote") + " is missing, and so is its copy");
+        if (!hasVoted && last.index() > 0 && !mark.exists())
+            missing.add(folder.resolve("vote") + " is missing, and so is its copy");
         for (String name : CHECKPOINTS) {
             Path file = folder.resolve(name);
             if (StoredFile.read(file, Checkpoint::readFrom).content() instanceof Checkpoint checkpoint

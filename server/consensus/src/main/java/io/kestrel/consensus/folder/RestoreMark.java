@@ -60,7 +60,9 @@ public final class RestoreMark {
     }
 
     private static byte[] encode(ChainHead head, long lastIndex) {
-        return head.writeTo(ByteBuffer.allocate(ChainHead.BYTES + Long.BYTES)).putLong(lastIndex).array();
+        return head.writeTo(ByteBuffer.allocate(ChainHead.BYTES + Long.BYTES))
+                .putLong(lastIndex)
+                .array();
     }
 
     public boolean matches(SegmentLog log) {

@@ -253,7 +253,7 @@ public final class LogReader {
     }
 
     private void rebuildOffsets(SegmentCatalog.Span span) throws IOException {
-        var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {});
+        var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {}, _ -> {});
         catalog.remember(scan.table());
         damage.note(scan);
         repairOffsetIndex(scan);

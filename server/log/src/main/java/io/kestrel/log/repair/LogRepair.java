@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +95,12 @@ public final class LogRepair {
 
     /** Checks the segment that holds {@code index} and repairs its offset index. {@code onBytesRead} may block to slow it. */
     public Scrubbed scrub(long index, LongConsumer onBytesRead) {
-        Inspection found = inspect(index, onBytesRead);
+        return scrub(index, onBytesRead, _ -> {});
+    }
+
+    /** @param onRecord hears of the intact records in order, and from the first again if a truncation gets in between */
+    public Scrubbed scrub(long index, LongConsumer onBytesRead, Consumer<LogRecord> onRecord) {
+        Inspection found = inspect(index, onBytesRead, onRecord);
         long damaged = found.scan().holes().stream()
                 .mapToLong(hole -> hole.lastIndex() - hole.firstIndex() + 1)
                 .sum();
@@ -109,11 +115,12 @@ public final class LogRepair {
     /** Fills as many holes as {@code source} can in the segment that holds {@code index}. One thread at a time. */
     public Outcome repair(long index, EntrySource source) {
         damage.remove(index);
-        Inspection before = inspect(index, bytes -> {});
+        Inspection before = inspect(index);
         long repaired = 0;
         for (Hole hole : before.scan().holes()) {
             Fit fit = fitOf(before.segment(), hole, source);
-            if (fit instanceof Fit.After(Fingerprint last)) repaired += fill(before, hole, last, source);
+            if (fit instanceof Fit.After(Fingerprint last))
+                repaired += fill(before, hole, last, anchorFor(hole), source);
             if (fit instanceof Fit.Foreign) {
                 repaired += replace(before, source);
                 break;
@@ -132,13 +139,33 @@ public final class LogRepair {
         // Deleted segments have come back as files of their own, so there may now be several to look at.
         for (long next = before.segment().firstIndex();
                 next <= Math.min(before.lastIndex(), catalog.tip().index()); ) {
-            Inspection after = repaired == 0 ? before : inspect(next, bytes -> {});
+            Inspection after = repaired == 0 ? before : inspect(next);
             if (after.scan().holes().isEmpty()) damage.remove(after.segment().firstIndex());
             else if (unreadable == 0)
                 unreadable = after.scan().holes().getFirst().firstIndex();
             next = after.lastIndex() + 1;
         }
         return new Outcome(repaired, unreadable);
+    }
+
+    /**
+     * Fetches all of the finished segment that holds {@code index} again, though no checksum finds fault with it. It stays as it
+     * is unless all of it arrives. One thread at a time, with {@link #repair}.
+     *
+     * @param anchor a later entry, since any of the segment's own may be the wrong one
+     * @return the number of entries that were replaced
+     */
+    public long refetch(long index, Fingerprint anchor, EntrySource source) {
+        Inspection old = inspect(index);
+        long firstIndex = old.segment().firstIndex();
+        if (catalog.ofIndex(index).next() == null
+                || !(fingerprint(firstIndex - 1, Proof.REQUIRED).orElse(null) instanceof Fingerprint before)) return 0;
+        long replaced = fill(old, Hole.allOf(old.segment(), old.lastIndex()), before, anchor, source);
+        if (replaced == 0) return 0;
+        repairedSegments.incrementAndGet();
+        // Its offset index still vouches for the old entries.
+        inspect(firstIndex);
+        return replaced;
     }
 
     /**
@@ -202,8 +229,12 @@ public final class LogRepair {
 
     private record Inspection(Segment segment, long lastIndex, SegmentScan scan, long truncations) {}
 
+    private Inspection inspect(long index) {
+        return inspect(index, _ -> {}, _ -> {});
+    }
+
     /** Scans without the lock, and again if a truncation got in between. */
-    private Inspection inspect(long index, LongConsumer onBytesRead) {
+    private Inspection inspect(long index, LongConsumer onBytesRead, Consumer<LogRecord> onRecord) {
         try {
             while (true) {
                 long truncations = catalog.truncationsOnceSettled();
@@ -214,7 +245,7 @@ public final class LogRepair {
                 ChainHead before = fingerprint(segment.firstIndex() - 1, Proof.REQUIRED)
                         .map(Fingerprint::chain)
                         .orElse(null);
-                var scan = SegmentScan.of(catalog, segment, lastIndex, before, onBytesRead);
+                var scan = SegmentScan.of(catalog, segment, lastIndex, before, onBytesRead, onRecord);
                 catalog.rewriting.lock();
                 try {
                     if (catalog.truncations() != truncations) continue;
@@ -281,12 +312,11 @@ public final class LogRepair {
     private long replace(Inspection inspection, EntrySource source) {
         Hole all = Hole.allOf(inspection.segment(), inspection.lastIndex());
         return fitOf(inspection.segment(), all, source) instanceof Fit.After(Fingerprint last)
-                ? fill(inspection, all, last, source)
+                ? fill(inspection, all, last, anchorFor(all), source)
                 : 0;
     }
 
-    private long fill(Inspection inspection, Hole hole, Fingerprint before, EntrySource source) {
-        Fingerprint anchor = anchorFor(hole);
+    private long fill(Inspection inspection, Hole hole, Fingerprint before, Fingerprint anchor, EntrySource source) {
         try (var patch = new HolePatch(catalog, inspection.segment(), hole, before, anchor, segmentBytes)) {
             while (patch.nextIndex() <= hole.lastIndex()) {
                 List<LogEntry> entries = source.fetch(patch.nextIndex(), hole.lastIndex(), anchor);

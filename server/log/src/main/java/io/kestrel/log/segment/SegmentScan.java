@@ -102,9 +102,11 @@ public final class SegmentScan {
             Segment segment,
             long lastIndex,
             @Nullable ChainHead before,
-            LongConsumer onBytesRead)
+            LongConsumer onBytesRead,
+            Consumer<LogRecord> onRecord)
             throws IOException {
         var scan = new SegmentScan(segment, before);
+        scan.onRecord = onRecord;
         SegmentTable tail = catalog.tail();
         if (tail.segment().equals(segment)) scan.written = tail;
         scan.readThrough(lastIndex, segment.file(catalog.directory), onBytesRead);

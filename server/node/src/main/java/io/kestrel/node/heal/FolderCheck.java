@@ -21,8 +21,16 @@ import java.util.function.LongConsumer;
  * that is intact but not the cluster's passes.
  */
 public record FolderCheck(int segments, Fingerprint last, List<String> problems, List<String> notes) {
-    private static final List<String> CHECKED_FILES =
-            List.of("identity", "vote", "vote-copy", "checkpoint-a", "checkpoint-b", "replica", "lineage", "format", "restored");
+    private static final List<String> CHECKED_FILES = List.of(
+            "identity",
+            "vote",
+            "vote-copy",
+            "checkpoint-a",
+            "checkpoint-b",
+            "replica",
+            "lineage",
+            "format",
+            "restored");
 
     /** @throws StartupException if it is no data folder, or is in use */
     public static FolderCheck of(Path folder, LongConsumer onBytesRead) throws IOException {

@@ -31,7 +31,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ public final class Healing implements AutoCloseable {
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long VERIFY_BYTES_PER_SECOND = 256 << 20;
 
-    private record Watchers(Consensus consensus, ChainVerifier chain, Scrubber scrubber) {}
+    private record Watchers(Consensus consensus, ChainVerifier chain, OutlineVerifier outlines, Scrubber scrubber) {}
 
     private final NodeConfig config;
     private final SegmentLog log;
@@ -113,13 +112,15 @@ public final class Healing implements AutoCloseable {
     public void watch(Consensus consensus, Indexer indexer) {
         voters.follow(consensus::members);
         var chain = new ChainVerifier(log, consensus, voters, incidents, resync);
-        var scrubber = new Scrubber(log, consensus, indexer, incidents);
+        var outlines =
+                new OutlineVerifier(log, consensus::durableIndex, chain::isAgreed, voters, repairer, incidents, resync);
+        var scrubber = new Scrubber(log, consensus, indexer, outlines, incidents);
         var pace = new ScrubRate(
                 config.size().log().scrubbing().bytesPerSecond(),
                 () -> log.head().position(),
                 System::nanoTime);
         var bookmark = new ScrubBookmark(config.folder(), System::nanoTime);
-        watchers = new Watchers(consensus, chain, scrubber);
+        watchers = new Watchers(consensus, chain, outlines, scrubber);
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
         start(new Loop("scrubber", () -> scrub(scrubber, pace, bookmark), config.onFatal()));
     }
@@ -214,11 +215,9 @@ public final class Healing implements AutoCloseable {
             boolean audited = !whole || started.scrubber().auditIndex(throttle, found);
             Fingerprint agreed = started.chain().agreeNow();
             ChainHead head = agreed == null ? log.head() : agreed.chain();
-            List<String> problems = Stream.concat(
-                            Stream.ofNullable(waitingFor(agreed != null)).map(reason -> "waiting for " + reason),
-                            Stream.ofNullable(
-                                    audited ? null : "its index could not be compared with its log; verify again"))
-                    .toList();
+            List<String> problems = new ArrayList<>(started.outlines().problems());
+            if (waitingFor(agreed != null) instanceof String reason) problems.addFirst("waiting for " + reason);
+            if (!audited) problems.add("its index could not be compared with its log; verify again");
             return new Verification(
                     config.id(),
                     Position.of(head.position()),

@@ -1,10 +1,12 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +77,14 @@ final class LogRepairer {
         }
         firstUnreadableIndex = unreadable;
         return unreadable == 0;
+    }
+
+    /** Replaces a finished segment with these voters' entries, and returns whether it could. */
+    synchronized boolean refetch(long segment, Fingerprint anchor, Collection<String> sources) {
+        long replaced = repair.refetch(
+                segment, anchor, (first, last, _) -> voters.fetch(new EntryRequest(first, last, anchor), sources));
+        incidents.repairedEntries.addAndGet(replaced);
+        return replaced > 0;
     }
 
     private long mend(long segment, boolean asksArchive) {

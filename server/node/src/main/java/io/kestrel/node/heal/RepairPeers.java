@@ -1,6 +1,7 @@
 package io.kestrel.node.heal;
 
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** The other voters, as healing sees them: checks on the hash chain, and sources of entries. Calls block. */
 final class RepairPeers {
     private static final Logger LOG = LoggerFactory.getLogger(RepairPeers.class);
-    private static final Duration CHAIN_REPORT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(15);
 
     /** The voters at one moment: the peer addresses of the others by id, and whether this node is one too. */
@@ -65,13 +67,22 @@ final class RepairPeers {
 
     /** The answers by peer address, once all have come or failed, or sooner if they are {@code enough}. */
     Map<String, ChainReport> ask(Collection<String> addresses, long index, Predicate<Collection<ChainReport>> enough) {
-        Map<String, ChainReport> heard = new ConcurrentHashMap<>();
         byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+        return poll(addresses, PeerServices.CHAIN_REPORT, request, ChainReport::decode, enough);
+    }
+
+    private <T> Map<String, T> poll(
+            Collection<String> addresses,
+            int service,
+            byte[] request,
+            Function<byte[], T> decoder,
+            Predicate<Collection<T>> enough) {
+        Map<String, T> heard = new ConcurrentHashMap<>();
         var done = new CompletableFuture<Boolean>();
         var calls = addresses.stream()
-                .map(address -> network.call(address, PeerServices.CHAIN_REPORT, request, CHAIN_REPORT_TIMEOUT)
+                .map(address -> network.call(address, service, request, POLL_TIMEOUT)
                         .thenAccept(answer -> {
-                            heard.put(address, ChainReport.decode(answer));
+                            heard.put(address, decoder.apply(answer));
                             if (enough.test(List.copyOf(heard.values()))) done.complete(true);
                         }))
                 .toArray(CompletableFuture<?>[]::new);
@@ -80,9 +91,21 @@ final class RepairPeers {
         return new TreeMap<>(heard);
     }
 
+    /** Like {@link #ask}, for the digest of a segment's outline. A voter answers only if it has committed those entries. */
+    Map<String, ByteBuffer> askOutline(
+            Collection<String> addresses, List<Long> indexes, Predicate<Collection<ByteBuffer>> enough) {
+        var request = new Encoder();
+        indexes.forEach(request::number);
+        return poll(addresses, PeerServices.OUTLINE_DIGEST, request.toBytes(), ByteBuffer::wrap, enough);
+    }
+
     /** From the first voter that has them, starting with the one that last had some. */
     List<LogEntry> fetch(EntryRequest request) {
-        List<String> addresses = new ArrayList<>(roll().others().values());
+        return fetch(request, roll().others().values());
+    }
+
+    List<LogEntry> fetch(EntryRequest request, Collection<String> sources) {
+        List<String> addresses = new ArrayList<>(sources);
         if (addresses.remove(lastSource)) addresses.addFirst(lastSource);
         for (String address : addresses) {
             try {

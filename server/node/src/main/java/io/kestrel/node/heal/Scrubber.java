@@ -28,11 +28,13 @@ final class Scrubber {
     private final SegmentLog log;
     private final Consensus consensus;
     private final Indexer indexer;
+    private final OutlineVerifier outlines;
     private final Incidents incidents;
     /** For the passes in the background. */
     private final IndexAudit audit;
 
-    Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, Incidents incidents) {
+    Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, OutlineVerifier outlines, Incidents incidents) {
+        this.outlines = outlines;
         this.log = log;
         this.consensus = consensus;
         this.indexer = indexer;
@@ -111,7 +113,8 @@ final class Scrubber {
     }
 
     private LogRepair.Scrubbed scrubSegment(long index, ReadThrottle throttle, List<String> found) {
-        LogRepair.Scrubbed segment = log.repair().scrub(index, throttle);
+        OutlineVerifier.Collector outline = outlines.newCollector();
+        LogRepair.Scrubbed segment = log.repair().scrub(index, throttle, outline);
         if (segment.damagedHeader()) {
             found.add("the header of the compressed segment that starts at entry %d was damaged"
                     .formatted(segment.firstIndex()));
@@ -122,6 +125,8 @@ final class Scrubber {
             found.add("%d entries between %d and %d were damaged or missing"
                     .formatted(segment.damagedEntries(), segment.firstIndex(), segment.lastIndex()));
         } else if (segment.lastIndex() >= segment.firstIndex()) {
+            if (segment.brokenAtIndex() == 0)
+                outlines.compare(segment.firstIndex(), outline).ifPresent(found::add);
             long sample = ThreadLocalRandom.current().nextLong(segment.firstIndex(), segment.lastIndex() + 1);
             checkIndex(indexer.index(), open -> compareWithLog(open, sample), found);
         }
